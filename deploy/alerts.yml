@@ -65,6 +65,25 @@ groups:
         annotations:
           summary: Group {{ $labels.group }} keeps answering hold for reason {{ $labels.reason }}.
 
+      - alert: QcmeshClientCallsUndecided
+        # Owners that have voted do not know that too few others have, so only the client's side counts these holds.
+        expr: >-
+          sum by (job, instance, reason) (rate(qcmesh_client_calls_total{verdict=~"hold|error"}[1m]))
+          / ignoring (reason) group_left sum by (job, instance) (rate(qcmesh_client_calls_total[1m])) > 0.001
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            {{ $value | humanizePercentage }} of the calls of {{ $labels.instance }} end without a verdict, for reason {{ $labels.reason }}.
+            A gateway's log names the keys and groups.
+
+      - alert: QcmeshGatewayNotReady
+        expr: qcmesh_gateway_ready == 0 or (up{node=""} == 0 and on (job) up{node=~"node-[0-9]+", group!=""})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The gateway {{ $labels.instance }} is down, or reaches no group's majority. Its /readyz says why.
+
       - alert: QcmeshUnknownCommittee
         # A Go client's lookup of the epoch counts as a vote.
         expr: sum by (job) (rate(qcmesh_verdicts_total{reason="unknown_committee"}[1m]) + ignoring (verdict) rate(qcmesh_votes_total{reason="unknown_committee"}[1m])) > 0

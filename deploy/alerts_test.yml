@@ -182,3 +182,27 @@ tests:
       - expr: count by (node) (ALERTS{alertname="QcmeshClientsRefused", alertstate="firing"})
         eval_time: 12m
         exp_samples: []
+
+  - name: a gateway alerts when one group of 100 holds, when it is not ready, and when it is down, but not for a short hold
+    interval: 15s
+    input_series:
+      - {series: 'up{job="production", group="0", node="node-0"}', values: 1x100}
+      - {series: 'qcmesh_ready{job="production", group="0", node="node-0"}', values: 1x100}
+      - {series: 'up{job="another service", instance="database"}', values: 0x100}
+      - {series: 'up{job="production", instance="second"}', values: 1x79 0x20}
+      - {series: 'qcmesh_gateway_ready{job="production", instance="first"}', values: 1x79 0x20}
+      - {series: 'qcmesh_client_calls_total{job="production", instance="first", verdict="accept", reason="quorum_met"}', values: 0+990x100}
+      - {series: 'qcmesh_client_calls_total{job="production", instance="first", verdict="hold", reason="no_majority"}', values: 0x9 500x29 510+10x60}
+    promql_expr_test:
+      - expr: count by (alertname) (max_over_time(ALERTS{alertstate="firing"}[9m]))
+        eval_time: 9m
+        exp_samples: []
+      - expr: count by (alertname, instance, reason) (ALERTS{alertstate="firing"})
+        eval_time: 14m
+        exp_samples:
+          - {labels: '{alertname="QcmeshClientCallsUndecided", instance="first", reason="no_majority"}', value: 1}
+      - expr: count by (instance) (ALERTS{alertname="QcmeshGatewayNotReady", alertstate="firing"})
+        eval_time: 22m
+        exp_samples:
+          - {labels: '{instance="first"}', value: 1}
+          - {labels: '{instance="second"}', value: 1}

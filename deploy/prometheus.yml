@@ -1,5 +1,5 @@
 # One Prometheus job per mesh. docs/monitoring.md shows how to write targets.json,
-# which gives each node the labels "node", "group" and "site".
+# which gives each node the labels "node", "group" and "site", and gateways.json.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s
@@ -8,4 +8,4 @@ rule_files:
 scrape_configs:
   - job_name: qcmesh
     file_sd_configs:
-      - files: [targets.json]
+      - files: [targets.json, gateways.json]

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 
 	"github.com/spf13/cobra"
 
@@ -14,7 +15,7 @@ import (
 )
 
 func newGatewayCommand(global *globalOptions) *cobra.Command {
-	var clientDirectory, address string
+	var clientDirectory, address, metricsAddress string
 	var trustsLocalUsers bool
 	command := &cobra.Command{
 		Use:   "gateway --listen unix:PATH",
@@ -35,11 +36,19 @@ func newGatewayCommand(global *globalOptions) *cobra.Command {
 			} else if err != nil {
 				return err
 			}
-			return gateway.Serve(command.Context(), listener, config, newServerLogger(command, slog.LevelInfo))
+			var metricsListener net.Listener
+			if metricsAddress != "" {
+				if metricsListener, err = net.Listen("tcp", metricsAddress); err != nil {
+					listener.Close()
+					return fmt.Errorf("--metrics-listen is %q, expected a free HOST:PORT: %w", metricsAddress, err)
+				}
+			}
+			return gateway.Serve(command.Context(), listener, metricsListener, config, newServerLogger(command, slog.LevelInfo))
 		},
 	}
 	command.Flags().StringVar(&clientDirectory, "client-directory", "", "`directory` of the client identity (default DIRECTORY/client)")
 	command.Flags().StringVar(&address, "listen", "", "`address` to listen on: unix:PATH or a loopback HOST:PORT")
+	command.Flags().StringVar(&metricsAddress, "metrics-listen", "", "`HOST:PORT` for /metrics, /healthz and /readyz, without authentication (default none)")
 	command.Flags().BoolVar(&trustsLocalUsers, "trust-local-users", false, "allow a port, or a socket in a directory that other users can change")
 	requireFlags(command, "listen")
 	return command

@@ -74,6 +74,7 @@ func newRootCommand() *cobra.Command {
 		newKeygenCommand(global),
 		newSignCommand(global),
 		newVerifyCommand(global),
+		newExplainCommand(global),
 		newReceiptCommand(global),
 		newStatusCommand(global),
 		newRecordCommand(global),

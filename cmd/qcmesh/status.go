@@ -56,14 +56,14 @@ func printRegistrySummary(w io.Writer, summary *admin.RegistrySummary) {
 }
 
 func printStatus(w io.Writer, status *admin.Status) {
-	fmt.Fprintln(w, "GROUP\tNODES\tHEALTH\tREADY\tLEAST FREE DISK")
+	fmt.Fprintln(w, "GROUP\tNODES\tHEALTH\tREADY\tLEAST FREE DISK\tFURTHER FAILURES TOLERATED")
 	for _, group := range status.Groups {
 		freeDisk := "unknown"
 		if group.MinFreeDiskBytes != nil {
 			freeDisk = fmt.Sprintf("%.1f GiB", float64(*group.MinFreeDiskBytes)/(1<<30))
 		}
-		fmt.Fprintf(w, "%d\t%s to %s\t%s\t%d/%d\t%s\n",
-			group.ID, group.Nodes[0].ID, group.Nodes[len(group.Nodes)-1].ID, group.Health, group.ReadyCount, len(group.Nodes), freeDisk)
+		fmt.Fprintf(w, "%d\t%s to %s\t%s\t%d/%d\t%s\t%d\n",
+			group.ID, group.Nodes[0].ID, group.Nodes[len(group.Nodes)-1].ID, group.Health, group.ReadyCount, len(group.Nodes), freeDisk, group.ToleratedFailureCount)
 	}
 	fmt.Fprintln(w)
 	for _, group := range status.Groups {
@@ -89,6 +89,9 @@ func printStatus(w io.Writer, status *admin.Status) {
 		if group.Advice != "" {
 			fmt.Fprintf(w, "Group %d waits for an operator: %s.\n", group.ID, group.Advice)
 		}
+	}
+	if len(status.AwaitedGroups) > 0 {
+		fmt.Fprintf(w, "A seal, a revocation, a quarantine or another registry change is pending: it waits for %s.\n", status.DescribeAwaitedGroups())
 	}
 	for _, note := range status.Notes {
 		fmt.Fprintf(w, "Note: %s.\n", note)

@@ -24,8 +24,12 @@ func newTopologyCommand(global *globalOptions) *cobra.Command {
 		return global.printResult(result, func(w io.Writer) {
 			fmt.Fprintf(w, "Mesh %q, address book version %d\n", result.Mesh, result.AddressBookVersion)
 			for _, group := range result.Groups {
-				fmt.Fprintf(w, "Group %d: %s, %d committee epochs, %d of them open, %d not pruned\n",
-					group.ID, group.State, group.EpochCount, group.OpenEpochCount, group.UnprunedEpochCount)
+				if group.State == admin.GroupUnknown {
+					fmt.Fprintf(w, "Group %d: state and committee epochs unknown\n", group.ID)
+				} else {
+					fmt.Fprintf(w, "Group %d: %s, %d committee epochs, %d of them open, %d not pruned\n",
+						group.ID, group.State, group.EpochCount, group.OpenEpochCount, group.UnprunedEpochCount)
+				}
 				printNodes(w, group.Nodes)
 			}
 		})

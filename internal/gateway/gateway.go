@@ -37,9 +37,13 @@ type service struct {
 
 // Serve serves the mesh of config on listener until ctx ends. It needs no verifier
 // to be reachable when it starts, but fails if the first one reports a mesh that is too
-// large for the file descriptor limit. It closes listener. logger must not block.
-func Serve(ctx context.Context, listener net.Listener, config client.Config, logger *slog.Logger) error {
+// large for the file descriptor limit. It serves metrics and probes on metricsListener, unless
+// that is nil. It closes both listeners. logger must not block.
+func Serve(ctx context.Context, listener, metricsListener net.Listener, config client.Config, logger *slog.Logger) error {
 	defer listener.Close()
+	if metricsListener != nil {
+		defer metricsListener.Close()
+	}
 	limit, err := readDescriptorLimit()
 	if err != nil {
 		return err
@@ -68,7 +72,13 @@ func Serve(ctx context.Context, listener net.Listener, config client.Config, log
 		}
 	})
 
-	handler := api.NewHandler(service{api.Verifier{Backend: &backend{internals.Router, internals.Directory, logger}}, reads})
+	metrics := newCallMetrics()
+	if metricsListener != nil {
+		logger.Info("serving metrics", "address", metricsListener.Addr().String())
+		background.Go(func() { serveMetrics(ctx, metricsListener, newMetricsHandler(ctx, metrics, reads), logger) })
+	}
+
+	handler := api.NewHandler(service{api.Verifier{Backend: &backend{internals.Router, internals.Directory, logger, metrics}}, reads})
 	activity := new(activity)
 	server, limited := newServer(admitRequests(handler, listener.Addr(), activity), evictingListener{listener, internals}, activity)
 	server.ErrorLog = logging.NewErrorLog(logger, "HTTP server error")

@@ -2,16 +2,14 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/node/api"
 )
 
 // verdictMetrics counts the answers that this node gave.
@@ -27,18 +25,6 @@ type voteMetrics struct {
 	counts        [certificate.ReasonRollbackDetected + 1]atomic.Uint64
 }
 
-var verdictByReason = map[certificate.Reason]certificate.Verdict{
-	certificate.ReasonQuorumMet:        certificate.VerdictAccept,
-	certificate.ReasonBelowThreshold:   certificate.VerdictRefuse,
-	certificate.ReasonQuorumLost:       certificate.VerdictRefuse,
-	certificate.ReasonSealed:           certificate.VerdictRefuse,
-	certificate.ReasonNoMajority:       certificate.VerdictHold,
-	certificate.ReasonUnknownCommittee: certificate.VerdictHold,
-	certificate.ReasonEvidencePending:  certificate.VerdictHold,
-	certificate.ReasonOverloaded:       certificate.VerdictHold,
-	certificate.ReasonRollbackDetected: certificate.VerdictHold,
-}
-
 func (m *verdictMetrics) observe(result *certificate.Result, duration time.Duration) {
 	m.counts[result.Reason].Add(1)
 	if result.Verdict != certificate.VerdictHold {
@@ -47,7 +33,7 @@ func (m *verdictMetrics) observe(result *certificate.Result, duration time.Durat
 }
 
 func (m *verdictMetrics) getCount(verdict certificate.Verdict) (count uint64) {
-	for reason, reasonVerdict := range verdictByReason {
+	for reason, reasonVerdict := range api.VerdictByReason {
 		if reasonVerdict == verdict {
 			count += m.counts[reason].Load()
 		}
@@ -63,27 +49,11 @@ func (s *server) newMetricsHandler() http.Handler {
 		Help:    "Time from a request's arrival at its coordinator to an acceptance or a refusal.",
 		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
 	})
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(s.verdicts.duration, statusCollector{s}, limitCollector{s.policy}, summaryCollector{s},
-		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-
-	probe := func(needsReady bool) http.HandlerFunc {
-		return func(w http.ResponseWriter, r *http.Request) {
-			switch status, err := s.GetStatus(r.Context(), nil); {
-			case err != nil:
-				http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			case needsReady && !status.Ready:
-				http.Error(w, "waiting for "+status.WaitingFor, http.StatusServiceUnavailable)
-			default:
-				fmt.Fprintln(w, "ok")
-			}
-		}
+	checkLiveness := func(ctx context.Context) error {
+		_, err := s.GetStatus(ctx, nil)
+		return err
 	}
-	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
-	mux.Handle("GET /healthz", probe(false))
-	mux.Handle("GET /readyz", probe(true))
-	return mux
+	return api.NewMetricsHandler(checkLiveness, api.NewReadinessProbe(s), s.verdicts.duration, statusCollector{s}, limitCollector{s.policy}, summaryCollector{s})
 }
 
 // statusCollector exports GetStatus. It describes nothing in advance, because
@@ -102,7 +72,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	metrics <- prometheus.MustNewConstMetric(build, prometheus.GaugeValue, 1, status.Version, status.PeerProtocol)
 	verdicts := prometheus.NewDesc("qcmesh_verdicts_total", "Answers given as coordinator.", []string{"verdict", "reason"}, nil)
 	votes := prometheus.NewDesc("qcmesh_votes_total", "Votes and abstentions given as one owner. A vote is not a verdict.", []string{"reason"}, nil)
-	for reason, verdict := range verdictByReason {
+	for reason, verdict := range api.VerdictByReason {
 		metrics <- prometheus.MustNewConstMetric(votes, prometheus.CounterValue, float64(c.server.votes.counts[reason].Load()), reason.String())
 		count := float64(c.server.verdicts.counts[reason].Load())
 		metrics <- prometheus.MustNewConstMetric(verdicts, prometheus.CounterValue, count, verdict.String(), reason.String())

@@ -29,7 +29,11 @@ func (s *server) GetRecord(ctx context.Context, request *qcmeshv1.GetRecordReque
 		return nil, newArgumentError(err)
 	}
 	view, err := callLoop(ctx, s, func(v *protocol.Verifier, done func(*coordinator.RecordView, error)) {
-		v.Coordinator.ReadRecord(certificate.Key{Committee: request.Committee, Epoch: request.Epoch, Round: request.Round}, done)
+		read := v.Coordinator.ReadRecord
+		if request.ReadOnly {
+			read = v.Coordinator.PeekRecord
+		}
+		read(certificate.Key{Committee: request.Committee, Epoch: request.Epoch, Round: request.Round}, done)
 	})
 	if err != nil {
 		return nil, err
@@ -45,9 +49,12 @@ func (s *server) GetRecord(ctx context.Context, request *qcmeshv1.GetRecordReque
 			})
 		}
 	}
+	for index := range view.Unlogged.All() {
+		response.UnloggedSigners = append(response.UnloggedSigners, view.Members[index].PublicKey[:])
+	}
 	caller := getCredential(ctx).Identity
 	for _, mark := range view.Marks {
-		if mark.Client != caller.Name && !mayAudit(caller) {
+		if request.ReadOnly || mark.Client != caller.Name && !mayAudit(caller) {
 			mark.UnixMilli, mark.Client = 0, ""
 		}
 		response.PossiblyAcceptedDigests = append(response.PossiblyAcceptedDigests, mark.Digest[:])

@@ -99,11 +99,19 @@ func describeVerifier(v *protocol.Verifier) *qcmeshv1.GetStatusResponse {
 		PendingEvidenceCount: uint32(pendingCount),
 		HasPendingTransfer:   v.Coordinator.HasPendingTransfer(),
 		StoredEvidenceCount:  uint32(storedCount),
+		AwaitedGroups:        listAwaitedGroups(v),
 		Observations:         listObservations(v),
 		KeyRevocations:       listKeyRevocations(v),
 		AddressBookVersion:   v.Log.GetAddressBook().Version,
 		RestoreId:            max(recovery.RestoreID, v.Registry.GetRestoreID(v.Group)),
 	}
+}
+
+func listAwaitedGroups(v *protocol.Verifier) (groups []uint32) {
+	for _, group := range v.Log.ListAwaitedGroups() {
+		groups = append(groups, uint32(group))
+	}
+	return groups
 }
 
 func listKeyRevocations(v *protocol.Verifier) []*qcmeshv1.KeyRevocation {

@@ -4,8 +4,11 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -15,10 +18,12 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
 )
 
 // prometheusServer scrapes a mesh with the files of deploy/, at shorter intervals.
@@ -27,8 +32,9 @@ type prometheusServer struct {
 	address string
 }
 
-func startPrometheus(t *testing.T, mesh *meshtest.Mesh) prometheusServer {
+func startPrometheus(t *testing.T, mesh *meshtest.Mesh, gatewayAddress string) prometheusServer {
 	directory, listener := t.TempDir(), listenOnLoopback(t)
+	meshtest.RequireNoError(t, os.WriteFile(filepath.Join(directory, "gateways.json"), fmt.Appendf(nil, `[{"targets": [%q]}]`, gatewayAddress), 0o600))
 	runScript(t, directory, fmt.Sprintf("cp %[1]q/alerts.yml .; sed -e s/15s/500ms/ -e 's/job_name: .*/job_name: production/' %[1]q/prometheus.yml > prometheus.yml; %s",
 		getRepositoryPath(t, "deploy"), buildPipeline(t, mesh, "monitoring.md", "targets.json")), "jq", "prometheus")
 	meshtest.RequireNoError(t, supervisor.CloseListener(listener))
@@ -62,7 +68,9 @@ func TestAlertRulesPassTheirUnitTests(t *testing.T) {
 func TestDashboardAndAlertsOnARealPrometheus(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
-	committee, prometheus := mesh.RegisterCommittee("eur"), startPrometheus(t, mesh)
+	gateway := meshtest.StartGateway(t, meshdirectory.GetClientDirectory(mesh.Directory), "unix:"+meshtest.NewSocketPath(t), "--metrics-listen", "127.0.0.1:0")
+	committee, prometheus := mesh.RegisterCommittee("eur"), startPrometheus(t, mesh, gateway.MetricsAddress)
+	prometheus.waitForSample("qcmesh_gateway_ready == 1")
 	prometheus.waitForSample("count(qcmesh_committee_epochs_disabled == 0) == 5")
 	client, endpoints := mesh.OpenClient()
 	meshtest.WaitUntil(t, func() error {
@@ -108,4 +116,15 @@ func TestDashboardAndAlertsOnARealPrometheus(t *testing.T) {
 		{Committee: "eur", Epoch: 1, ThroughRound: registry.AllRounds}, {Committee: "usd", Epoch: 1, ThroughRound: registry.AllRounds},
 	}})
 	prometheus.waitForSample(`absent(ALERTS{alertname="QcmeshCommitteeDisabled"})`)
+
+	mesh.KillNodes(2, 3, 4)
+	caller := qcmeshv1connect.NewVerifierServiceClient(&http.Client{Transport: &http.Transport{
+		DialContext: func(context.Context, string, string) (net.Conn, error) {
+			return net.Dial(gateway.Network, gateway.Address)
+		},
+	}}, "http://localhost")
+	_, err := caller.Verify(t.Context(), &qcmeshv1.VerifyRequest{Certificate: apiconvert.CertificateToProto(meshtest.SignFirst(committee, 2))})
+	meshtest.RequireNoError(t, err)
+	prometheus.waitForSample(`ALERTS{alertname="QcmeshClientCallsUndecided", reason="no_majority"}`)
+	prometheus.waitForSample(`ALERTS{alertname="QcmeshGatewayNotReady"}`)
 }

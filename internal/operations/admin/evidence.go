@@ -124,7 +124,7 @@ func (a *Admin) ImportEvidence(ctx context.Context, proofs []*certificate.Eviden
 		for _, proof := range batch {
 			request.Evidence = append(request.Evidence, apiconvert.EvidenceToProto(proof))
 		}
-		if _, err := callAny(ctx, &a.Observer, a.listOwners(topology.RegistryGroup), nodeClient.ImportEvidence, request); err != nil {
+		if err := callUntilStored(ctx, &a.Observer, nodeClient.ImportEvidence, request); err != nil {
 			return fmt.Errorf("import evidence: %w", err)
 		}
 	}

@@ -12,14 +12,23 @@ import (
 // OpenReader is Open for operations that sign nothing. Without an admin directory it uses the
 // client directory, which must be an auditor's or an administrator's, and keeps no journal.
 func OpenReader(ctx context.Context, meshDirectory string, options Options) (*Admin, error) {
+	return openReader(ctx, meshDirectory, options, true)
+}
+
+// OpenStatusReader is OpenReader for a diagnosis, which must also describe a mesh without a majority.
+func OpenStatusReader(ctx context.Context, meshDirectory string, options Options) (*Admin, error) {
+	return openReader(ctx, meshDirectory, options, false)
+}
+
+func openReader(ctx context.Context, meshDirectory string, options Options, needsMajority bool) (*Admin, error) {
 	if meshdirectory.HasAdminDirectory(meshDirectory) {
-		return openAdminReader(ctx, meshDirectory, options, true)
+		return openAdminReader(ctx, meshDirectory, options, needsMajority)
 	}
 	mesh, err := meshdirectory.LoadReaderMesh(meshDirectory)
 	if err != nil {
 		return nil, err
 	}
-	observer, err := OpenObserver(ctx, meshDirectory, options)
+	observer, err := openObserver(ctx, meshDirectory, options, needsMajority)
 	if err != nil {
 		return nil, err
 	}

@@ -215,6 +215,5 @@ func (a *Admin) sendUpdate(ctx context.Context, signed authority.Signed) error {
 }
 
 func (a *Admin) sendUpdateRequest(ctx context.Context, request *qcmeshv1.ApplyUpdateRequest) error {
-	_, err := callAny(ctx, &a.Observer, a.listOwners(topology.RegistryGroup), nodeClient.ApplyUpdate, request)
-	return err
+	return callUntilStored(ctx, &a.Observer, nodeClient.ApplyUpdate, request)
 }

@@ -69,6 +69,9 @@ type GroupStatus struct {
 	ID         topology.GroupID `json:"id"`
 	Health     Health           `json:"health"`
 	ReadyCount int              `json:"readyCount"`
+	// ToleratedFailureCount is how many more owners, whichever they are, can fail while the group decides and lets them
+	// recover. It is positive exactly if every owner is safe to stop.
+	ToleratedFailureCount int `json:"toleratedFailureCount"`
 	// MinFreeDiskBytes is nil if no owner answered.
 	MinFreeDiskBytes *uint64      `json:"minFreeDiskBytes"`
 	Nodes            []NodeStatus `json:"nodes"`
@@ -88,6 +91,8 @@ type Status struct {
 	PendingEvidenceCount uint32        `json:"pendingEvidenceCount"`
 	StoredEvidenceCount  uint32        `json:"storedEvidenceCount"`
 	Groups               []GroupStatus `json:"groups"`
+	// AwaitedGroups have not confirmed a seal, a revocation, a proof or another change, which therefore stays pending.
+	AwaitedGroups []topology.GroupID `json:"awaitedGroups,omitempty"`
 	// RegistrySummary is nil if no ready owner of the registry group answered. JSON then omits its fields.
 	*RegistrySummary
 	// ProtocolMismatch is set if a node speaks another peer protocol than this binary.
@@ -129,11 +134,18 @@ func findStatus(statuses []statusReply, node topology.NodeID) statusReply {
 // FetchStatus asks every node of the newest address book. It omits the retired groups.
 func (o *Observer) FetchStatus(ctx context.Context) *Status {
 	o, replies, err := o.surveyMesh(ctx)
-	replies = slices.DeleteFunc(replies, func(status statusReply) bool { return errors.Is(status.err, errRetired) })
-	status := &Status{NodeCount: len(replies), Registry: compareCheckpoints(replies), ProtocolMismatch: describeProtocolMismatch(replies)}
+	status := o.summarizeMesh(replies)
 	status.Notes, status.RegistrySummary = o.listRollbackNotes(replies), o.fetchRegistrySummary(ctx, replies)
 	if err != nil {
 		status.AddressBookError = err.Error()
+	}
+	return status
+}
+
+func (o *Observer) summarizeMesh(replies []statusReply) *Status {
+	replies = slices.DeleteFunc(slices.Clone(replies), func(status statusReply) bool { return errors.Is(status.err, errRetired) })
+	status := &Status{
+		NodeCount: len(replies), Registry: compareCheckpoints(replies), ProtocolMismatch: describeProtocolMismatch(replies), AwaitedGroups: listAwaitedGroups(replies),
 	}
 	for owners := range slices.Chunk(replies, o.layout.Replicas) {
 		group := o.summarizeGroup(owners)
@@ -189,6 +201,9 @@ func (o *Observer) summarizeGroup(owners []statusReply) GroupStatus {
 		group.NeedsRestore = hasAny(ready, (*qcmeshv1.GetStatusResponse).GetNeedsRestore)
 		group.NeedsResume = !group.NeedsRestore && hasAny(selectByTrust(owners, quorum.Unvouched), (*qcmeshv1.GetStatusResponse).GetNeedsResume)
 	}
+	if describeProtocolMismatch(owners) == "" {
+		group.ToleratedFailureCount = max(countToleratedFailures(ready, o.layout.Majority()), 0)
+	}
 	group.Advice = group.formatAdvice()
 	return group
 }
@@ -223,6 +238,46 @@ func findConnectedSet(owners []statusReply) []statusReply {
 		return without
 	}
 	return with
+}
+
+// countToleratedFailures returns how many of ready, whichever they are, can fail while a majority of
+// them exchanges messages. It is negative if there is no such majority now.
+func countToleratedFailures(ready []statusReply, majority int) int {
+	connected := findConnectedSet(ready)
+	if len(connected) < majority || len(connected) == len(ready) {
+		return len(connected) - majority
+	}
+	count := len(ready)
+	// The failure of an owner outside connected leaves that set intact, so it need not come first.
+	for _, failed := range connected {
+		others := slices.DeleteFunc(slices.Clone(ready), func(owner statusReply) bool { return owner.node == failed.node })
+		count = min(count, countToleratedFailures(others, majority)+1)
+	}
+	return count
+}
+
+// FindGroup returns nil for a group that is retired or unknown.
+func (s *Status) FindGroup(id topology.GroupID) *GroupStatus {
+	if index := slices.IndexFunc(s.Groups, func(group GroupStatus) bool { return group.ID == id }); index >= 0 {
+		return &s.Groups[index]
+	}
+	return nil
+}
+
+// HasMajority reports whether the group has a ready majority.
+func (s *Status) HasMajority(id topology.GroupID) bool {
+	group := s.FindGroup(id)
+	return group != nil && group.Health != Unavailable
+}
+
+// ListUnready returns the IDs of the owners that are not ready.
+func (g *GroupStatus) ListUnready() (ids []string) {
+	for _, node := range g.Nodes {
+		if !node.Ready {
+			ids = append(ids, node.ID)
+		}
+	}
+	return ids
 }
 
 func compareCheckpoints(replies []statusReply) Consistency {

@@ -2,10 +2,15 @@ package admin
 
 import (
 	"errors"
+	"fmt"
+	"math/bits"
+	"math/rand/v2"
 	"net"
+	"slices"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -30,4 +35,28 @@ func TestNodeThatRejectsTheCommandIsNotDown(t *testing.T) {
 	require.NoError(t, checkAdmitted([]statusReply{down, down}))
 	require.NoError(t, checkAdmitted([]statusReply{{}, {}, rejecting}))
 	require.ErrorContains(t, checkAdmitted([]statusReply{down, rejecting}), "expired certificate")
+}
+
+// The reference removes every subset of the owners, and asks the stop check about each remaining one.
+func TestToleratedFailuresAgreeWithTheStopCheck(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 400 {
+		replicas := 1 + random.IntN(7)
+		observer := &Observer{layout: topology.Layout{Replicas: replicas}, addresses: make([]topology.Address, replicas)}
+		owners := make([]statusReply, replicas)
+		for index := range owners {
+			owners[index] = statusReply{node: topology.NodeID(index), response: &qcmeshv1.GetStatusResponse{Ready: random.IntN(8) > 0, PeerProtocol: wire.Protocol}}
+			if peer := topology.NodeID(random.IntN(3 * replicas)); peer != owners[index].node {
+				owners[index].response.UnresponsivePeers = []string{peer.String()}
+			}
+		}
+		expected := replicas
+		for stopped := range uint(1) << replicas {
+			running := slices.DeleteFunc(slices.Clone(owners), func(owner statusReply) bool { return stopped>>owner.node&1 == 1 })
+			if slices.ContainsFunc(running, func(owner statusReply) bool { return !observer.checkPeersSuffice(owner.node, running).SafeToStop }) {
+				expected = min(expected, bits.OnesCount(stopped))
+			}
+		}
+		require.Equal(t, fmt.Sprint("tolerated failures of ", owners), observer.summarizeGroup(owners).ToleratedFailureCount, expected)
+	}
 }

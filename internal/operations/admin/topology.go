@@ -24,6 +24,8 @@ const (
 	GroupActive  GroupState = "active"
 	GroupDrained GroupState = "drained"
 	GroupRetired GroupState = "retired"
+	// GroupUnknown means that no node has returned the registry log. The group's counts are unknown too.
+	GroupUnknown GroupState = "unknown"
 )
 
 // Node is a node and its address.
@@ -48,11 +50,13 @@ type Group struct {
 
 // Topology describes a mesh's groups.
 type Topology struct {
-	Mesh               string   `json:"mesh"`
-	Replicas           int      `json:"replicas"`
-	AddressBookVersion uint64   `json:"addressBookVersion"`
-	Groups             []Group  `json:"groups"`
-	Warnings           []string `json:"warnings,omitempty"`
+	Mesh               string  `json:"mesh"`
+	Replicas           int     `json:"replicas"`
+	AddressBookVersion uint64  `json:"addressBookVersion"`
+	Groups             []Group `json:"groups"`
+	// RegistrySource is set if the registry group has no majority. The states and counts are then from this node's log.
+	RegistrySource string   `json:"registrySource,omitempty"`
+	Warnings       []string `json:"warnings,omitempty"`
 }
 
 // TopologyChange lists the nodes that the operator must now start.
@@ -69,45 +73,64 @@ func (a *Admin) describeNodes(ids []topology.NodeID) []Node {
 	return nodes
 }
 
-// DescribeTopology combines the address book with the registry.
+// DescribeTopology combines the address book with the registry, or with what remains readable of it during an outage.
 func (a *Admin) DescribeTopology(ctx context.Context) (*Topology, error) {
-	if err := a.useNewestAddresses(ctx); err != nil {
+	statuses, err := a.surveyNewestAddresses(ctx)
+	if err != nil {
 		return nil, err
 	}
-	state, err := a.fetchRegistryForGroups(ctx)
+	log, err := a.fetchAvailableLog(ctx, statuses, a.fetchRegistryForGroups)
 	if err != nil {
 		return nil, err
 	}
 	result := &Topology{
 		Mesh: a.Mesh(), Replicas: a.layout.Replicas, AddressBookVersion: a.book.version,
-		Warnings: a.mesh.ListPlacementWarnings(),
+		RegistrySource: log.Source, Warnings: a.mesh.ListPlacementWarnings(),
+	}
+	if log.Warning != "" {
+		result.Warnings = append(result.Warnings, log.Warning)
 	}
 	for id := range topology.GroupID(a.getGroupCount()) {
-		group := Group{ID: id, State: GroupActive, Nodes: a.describeNodes(a.listOwners(id))}
-		usage := state.GetGroupUsage(id)
-		group.EpochCount, group.OpenEpochCount = int(usage.EpochCount), int(usage.OpenEpochCount)
-		group.UnprunedEpochCount = int(usage.UnprunedEpochCount)
-		switch {
-		case a.isRetired(id):
-			group.State, group.Nodes = GroupRetired, []Node{}
-		case int(id) >= state.GroupCount():
-			group.State = GroupAdded
-		case state.IsDrained(id):
-			group.State = GroupDrained
-		}
-		result.Groups = append(result.Groups, group)
+		result.Groups = append(result.Groups, a.describeGroup(id, log.State))
 	}
 	return result, nil
 }
 
+// describeGroup accepts a nil state.
+func (a *Admin) describeGroup(id topology.GroupID, state *registry.State) Group {
+	group := Group{ID: id, State: GroupActive, Nodes: a.describeNodes(a.listOwners(id))}
+	if state != nil {
+		usage := state.GetGroupUsage(id)
+		group.EpochCount, group.OpenEpochCount = int(usage.EpochCount), int(usage.OpenEpochCount)
+		group.UnprunedEpochCount = int(usage.UnprunedEpochCount)
+	}
+	switch {
+	case a.isRetired(id):
+		group.State, group.Nodes = GroupRetired, []Node{}
+	case state == nil:
+		group.State = GroupUnknown
+	case int(id) >= state.GroupCount():
+		group.State = GroupAdded
+	case state.IsDrained(id):
+		group.State = GroupDrained
+	}
+	return group
+}
+
 // useNewestAddresses is adoptAddressBook for a command that must not change the admin directory's book.
 func (a *Admin) useNewestAddresses(ctx context.Context) error {
-	current, _, err := a.surveyMesh(ctx)
+	_, err := a.surveyNewestAddresses(ctx)
+	return err
+}
+
+// surveyNewestAddresses is useNewestAddresses, and returns the statuses of all nodes.
+func (a *Admin) surveyNewestAddresses(ctx context.Context) ([]statusReply, error) {
+	current, statuses, err := a.surveyMesh(ctx)
 	if own := a.mesh.AddressBook.Version; current.book.version > own && !a.isReader {
 		a.ReportProgress("warning: the admin directory has address book version %d; using version %d from the mesh", own, current.book.version)
 	}
 	a.Observer = *current
-	return err
+	return statuses, err
 }
 
 // fetchRegistryForGroups also checks that every registered group has addresses.

@@ -29,6 +29,8 @@ type RecordView struct {
 	Members           []registry.Member
 	Group             topology.GroupID
 	HistoryIncomplete bool
+	// Unlogged has the members against which this node has a proof that is not in its registry log.
+	Unlogged bitset.Set
 }
 
 type reportedStamp struct {
@@ -44,6 +46,7 @@ type read struct {
 	// reporting has the owners that have saved each reported stamp.
 	reporting          map[reportedStamp]quorum.Slots
 	nextSend, deadline time.Time
+	isReadOnly         bool
 	// From settleAt on, a majority of replies suffices.
 	settleAt time.Time
 	done     func(*RecordView, error)
@@ -54,6 +57,15 @@ type read struct {
 // earliest marks. The read therefore waits up to allOwnersTimeout for the other owners,
 // and has a majority save the stamps that it returns.
 func (c *Coordinator) ReadRecord(key certificate.Key, done func(*RecordView, error)) {
+	c.startRead(key, false, done)
+}
+
+// PeekRecord is ReadRecord without any write. The stamps of its marks may differ from read to read, so they must not be reported.
+func (c *Coordinator) PeekRecord(key certificate.Key, done func(*RecordView, error)) {
+	c.startRead(key, true, done)
+}
+
+func (c *Coordinator) startRead(key certificate.Key, isReadOnly bool, done func(*RecordView, error)) {
 	h := c.host
 	start := func(epoch *registry.Epoch, err error) {
 		switch {
@@ -68,12 +80,13 @@ func (c *Coordinator) ReadRecord(key certificate.Key, done func(*RecordView, err
 		default:
 			recordKey := storage.Key{Space: epoch.ID, Round: key.Round}
 			r := &read{
-				request:   &wire.Read{Dependency: h.DependOn(epoch.Version), ID: h.NewRecordRequestID(recordKey, certificate.Digest{}), Key: recordKey},
-				view:      RecordView{Members: epoch.Members, Group: epoch.Stripes.Locate(key)},
-				deadline:  h.Now.Add(RequestTimeout),
-				settleAt:  h.Now.Add(allOwnersTimeout),
-				done:      done,
-				reporting: make(map[reportedStamp]quorum.Slots),
+				request:    &wire.Read{Dependency: h.DependOn(epoch.Version), ID: h.NewRecordRequestID(recordKey, certificate.Digest{}), Key: recordKey},
+				view:       RecordView{Members: epoch.Members, Group: epoch.Stripes.Locate(key), Unlogged: c.log.GetUnlogged(epoch)},
+				deadline:   h.Now.Add(RequestTimeout),
+				settleAt:   h.Now.Add(allOwnersTimeout),
+				done:       done,
+				isReadOnly: isReadOnly,
+				reporting:  make(map[reportedStamp]quorum.Slots),
 			}
 			c.reads = append(c.reads, r)
 			c.sendRead(r)
@@ -143,6 +156,9 @@ func (c *Coordinator) completeView(r *read) (unsaved []record.Mark) {
 	if !r.view.HistoryIncomplete { // Otherwise the lack of a mark proves nothing.
 		listed := r.marks.ListPossiblyAccepted(valid, majority)
 		r.view.Marks = slices.DeleteFunc(r.view.Marks, func(mark record.Mark) bool { return !slices.Contains(listed, mark.Digest) })
+	}
+	if r.isReadOnly {
+		return nil
 	}
 	for index := range r.view.Marks {
 		mark := &r.view.Marks[index]

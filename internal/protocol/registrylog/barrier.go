@@ -2,6 +2,7 @@ package registrylog
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -105,6 +106,20 @@ func (l *Log) listCompleteBarriers() []uint64 {
 		}
 	}
 	return ids
+}
+
+// ListAwaitedGroups returns, in ascending order, the groups that this node has asked to confirm
+// a pending barrier, and that have not done so within resendInterval of its entry.
+func (l *Log) ListAwaitedGroups() []topology.GroupID {
+	isAwaited := map[topology.GroupID]bool{}
+	for _, entry := range l.barriers {
+		if entry.isSent && l.host.IsDue(entry.since.Add(resendInterval)) {
+			for index := range entry.waiting {
+				isAwaited[entry.waiting[index].group] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(isAwaited))
 }
 
 // reconcileBarriers makes l.barriers mirror the registry's pending barriers.

@@ -3,10 +3,12 @@ package meshtest
 import (
 	"bufio"
 	"encoding/json"
-	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
 	"testing"
 )
 
@@ -15,6 +17,26 @@ type Gateway struct {
 	*exec.Cmd
 	// Network and Address are arguments for net.Dial.
 	Network, Address string
+	// MetricsAddress is set with the flag --metrics-listen.
+	MetricsAddress string
+
+	mutex    sync.Mutex
+	logLines []string
+}
+
+// ListLogLines returns the lines of the log that contain text.
+func (g *Gateway) ListLogLines(text string) []string {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(g.logLines), func(line string) bool { return !strings.Contains(line, text) })
+}
+
+func (g *Gateway) collectLog(lines *bufio.Scanner) {
+	for lines.Scan() {
+		g.mutex.Lock()
+		g.logLines = append(g.logLines, lines.Text())
+		g.mutex.Unlock()
+	}
 }
 
 // NewSocketPath returns a path in a new directory. The directories of t.TempDir can
@@ -36,12 +58,17 @@ func StartGateway(t testing.TB, clientDirectory, listenAddress string, flags ...
 	RequireNoError(t, err)
 	RequireNoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() })
-	lines := bufio.NewScanner(log)
+	gateway, lines := &Gateway{Cmd: command}, bufio.NewScanner(log)
 	for lines.Scan() {
 		var entry struct{ Msg, Network, Address string }
-		if json.Unmarshal(lines.Bytes(), &entry) == nil && entry.Msg == "listening" {
-			go func() { _, _ = io.Copy(io.Discard, log) }()
-			return &Gateway{command, entry.Network, entry.Address}
+		_ = json.Unmarshal(lines.Bytes(), &entry) // An error message is not JSON.
+		switch entry.Msg {
+		case "serving metrics":
+			gateway.MetricsAddress = entry.Address
+		case "listening":
+			gateway.Network, gateway.Address = entry.Network, entry.Address
+			go gateway.collectLog(lines)
+			return gateway
 		}
 		t.Log(lines.Text())
 	}

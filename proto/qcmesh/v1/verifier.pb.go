@@ -1721,10 +1721,12 @@ func (x *WatchEvidenceResponse) GetRestarted() bool {
 }
 
 type GetRecordRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Committee     string                 `protobuf:"bytes,1,opt,name=committee,proto3" json:"committee,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Round         uint64                 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Committee string                 `protobuf:"bytes,1,opt,name=committee,proto3" json:"committee,omitempty"`
+	Epoch     uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Round     uint64                 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	// Omits the time and the client of each mark. The owners then write nothing.
+	ReadOnly      bool `protobuf:"varint,4,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1778,6 +1780,13 @@ func (x *GetRecordRequest) GetRound() uint64 {
 		return x.Round
 	}
 	return 0
+}
+
+func (x *GetRecordRequest) GetReadOnly() bool {
+	if x != nil {
+		return x.ReadOnly
+	}
+	return false
 }
 
 type Statement struct {
@@ -1928,8 +1937,11 @@ type GetRecordResponse struct {
 	PossiblyAcceptedDigests [][]byte               `protobuf:"bytes,3,rep,name=possibly_accepted_digests,json=possiblyAcceptedDigests,proto3" json:"possibly_accepted_digests,omitempty"`
 	Marks                   []*Mark                `protobuf:"bytes,4,rep,name=marks,proto3" json:"marks,omitempty"`
 	HistoryIncomplete       bool                   `protobuf:"varint,5,opt,name=history_incomplete,json=historyIncomplete,proto3" json:"history_incomplete,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The public keys of the members against which the verifier that answers has a
+	// proof that is not in its registry log yet.
+	UnloggedSigners [][]byte `protobuf:"bytes,6,rep,name=unlogged_signers,json=unloggedSigners,proto3" json:"unlogged_signers,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetRecordResponse) Reset() {
@@ -1995,6 +2007,13 @@ func (x *GetRecordResponse) GetHistoryIncomplete() bool {
 		return x.HistoryIncomplete
 	}
 	return false
+}
+
+func (x *GetRecordResponse) GetUnloggedSigners() [][]byte {
+	if x != nil {
+		return x.UnloggedSigners
+	}
+	return nil
 }
 
 type GetTopologyRequest struct {
@@ -2619,8 +2638,11 @@ type GetStatusResponse struct {
 	FromEarlierRelease bool `protobuf:"varint,113,opt,name=from_earlier_release,json=fromEarlierRelease,proto3" json:"from_earlier_release,omitempty"`
 	// Only with summarize_registry.
 	RegistrySummary *RegistrySummary `protobuf:"bytes,150,opt,name=registry_summary,json=registrySummary,proto3" json:"registry_summary,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From an owner of group 0: the groups that it has asked to confirm a logged
+	// seal, revocation, proof or other change, and that have not done so.
+	AwaitedGroups []uint32 `protobuf:"varint,160,rep,packed,name=awaited_groups,json=awaitedGroups,proto3" json:"awaited_groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -2915,6 +2937,13 @@ func (x *GetStatusResponse) GetFromEarlierRelease() bool {
 func (x *GetStatusResponse) GetRegistrySummary() *RegistrySummary {
 	if x != nil {
 		return x.RegistrySummary
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetAwaitedGroups() []uint32 {
+	if x != nil {
+		return x.AwaitedGroups
 	}
 	return nil
 }
@@ -3288,11 +3317,12 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\x15WatchEvidenceResponse\x12/\n" +
 	"\bevidence\x18\x01 \x03(\v2\x13.qcmesh.v1.EvidenceR\bevidence\x12!\n" +
 	"\fresume_token\x18\x02 \x01(\tR\vresumeToken\x12\x1c\n" +
-	"\trestarted\x18\x03 \x01(\bR\trestarted\"\\\n" +
+	"\trestarted\x18\x03 \x01(\bR\trestarted\"y\n" +
 	"\x10GetRecordRequest\x12\x1c\n" +
 	"\tcommittee\x18\x01 \x01(\tR\tcommittee\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05round\x18\x03 \x01(\x04R\x05round\"y\n" +
+	"\x05round\x18\x03 \x01(\x04R\x05round\x12\x1b\n" +
+	"\tread_only\x18\x04 \x01(\bR\breadOnly\"y\n" +
 	"\tStatement\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x1f\n" +
@@ -3307,7 +3337,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"publicKeys\x12 \n" +
 	"\funix_time_ms\x18\x03 \x01(\x03R\n" +
 	"unixTimeMs\x12\x16\n" +
-	"\x06client\x18\x04 \x01(\tR\x06client\"\xf3\x01\n" +
+	"\x06client\x18\x04 \x01(\tR\x06client\"\x9e\x02\n" +
 	"\x11GetRecordResponse\x12\x16\n" +
 	"\x06owners\x18\x01 \x03(\tR\x06owners\x124\n" +
 	"\n" +
@@ -3315,7 +3345,8 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"statements\x12:\n" +
 	"\x19possibly_accepted_digests\x18\x03 \x03(\fR\x17possiblyAcceptedDigests\x12%\n" +
 	"\x05marks\x18\x04 \x03(\v2\x0f.qcmesh.v1.MarkR\x05marks\x12-\n" +
-	"\x12history_incomplete\x18\x05 \x01(\bR\x11historyIncomplete\"b\n" +
+	"\x12history_incomplete\x18\x05 \x01(\bR\x11historyIncomplete\x12)\n" +
+	"\x10unlogged_signers\x18\x06 \x03(\fR\x0funloggedSigners\"b\n" +
 	"\x12GetTopologyRequest\x12)\n" +
 	"\x10placement_offset\x18\x01 \x01(\rR\x0fplacementOffset\x12!\n" +
 	"\fcurrent_only\x18\x02 \x01(\bR\vcurrentOnly\"\x8a\x01\n" +
@@ -3358,7 +3389,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1b\n" +
-	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\x95\f\n" +
+	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\xbd\f\n" +
 	"\x11GetStatusResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x125\n" +
@@ -3406,7 +3437,8 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"disk_trust\x18p \x01(\tR\tdiskTrust\x120\n" +
 	"\x14from_earlier_release\x18q \x01(\bR\x12fromEarlierRelease\x12F\n" +
-	"\x10registry_summary\x18\x96\x01 \x01(\v2\x1a.qcmesh.v1.RegistrySummaryR\x0fregistrySummary\"d\n" +
+	"\x10registry_summary\x18\x96\x01 \x01(\v2\x1a.qcmesh.v1.RegistrySummaryR\x0fregistrySummary\x12&\n" +
+	"\x0eawaited_groups\x18\xa0\x01 \x03(\rR\rawaitedGroups\"d\n" +
 	"\vObservation\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +

@@ -1,0 +1,131 @@
+// Package explain predicts the verdict on a certificate, and says in plain words what causes it
+// and what to do. It does no I/O, and applies the verifiers' own rule, verdict.Evaluate.
+package explain
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
+)
+
+// maxListedNames bounds a list of committees or epochs in a sentence.
+const maxListedNames = 5
+
+// Explanation is a prediction. Unlike a verdict, it permits no payment.
+type Explanation struct {
+	admin.EpochName
+	Round           uint64 `json:"round,string"`
+	ExpectedVerdict string `json:"expectedVerdict"`
+	ExpectedReason  string `json:"expectedReason"`
+	// Group and the fields through Signers are absent if the epoch is unknown.
+	Group     *topology.GroupID `json:"group,omitempty"`
+	Weight    *int              `json:"weight,omitempty"`
+	Threshold int               `json:"threshold,omitempty"`
+	// Signers has one element per signature, in the certificate's order.
+	Signers                 []Signer `json:"signers,omitempty"`
+	PossiblyAcceptedDigests [][]byte `json:"possiblyAcceptedDigests,omitempty"`
+	HistoryIncomplete       bool     `json:"historyIncomplete,omitempty"`
+	// Findings are sentences. The first is the cause of the verdict.
+	Findings []string `json:"findings"`
+	Steps    []Step   `json:"steps"`
+}
+
+// Step is something for the operator to do.
+type Step struct {
+	Text string `json:"text"`
+	// Arguments, if any, are those of the qcmesh command that helps with it.
+	Arguments []string `json:"arguments,omitempty"`
+}
+
+func (e *Explanation) setVerdict(verdict certificate.Verdict, reason certificate.Reason) {
+	e.ExpectedVerdict, e.ExpectedReason = verdict.String(), reason.String()
+}
+
+func (e *Explanation) addFinding(format string, arguments ...any) {
+	e.Findings = append(e.Findings, fmt.Sprintf(format, arguments...))
+}
+
+func (e *Explanation) addStep(text string, arguments ...string) {
+	e.Steps = append(e.Steps, Step{text, arguments})
+}
+
+// ExplainCertificate explains signed, which must be well-formed, by the view of its key.
+func ExplainCertificate(signed *certificate.Certificate, view *admin.KeyView) *Explanation {
+	e := &Explanation{EpochName: admin.EpochName{Committee: signed.Committee, Epoch: signed.Epoch}, Round: signed.Round}
+	e.setVerdict(certificate.VerdictHold, certificate.ReasonNoMajority)
+	switch {
+	case view.Status.Registry == admin.SplitView:
+		e.addFinding("Two nodes have different registry logs. A node that has seen such a split view holds every request.")
+		e.addStep(`Find those nodes, and follow "Split view" in docs/failures.md.`, "status")
+	case view.Log.State == nil:
+		e.addFinding("No node returns the registry, so the certificate's committee and group are unknown.")
+		e.explainOutage(view.Status, topology.RegistryGroup)
+	case view.Epoch == nil && view.Log.Source != "":
+		e.addFinding("The epoch is not in the registry log of %s, and only group 0 can say whether it is registered.", view.Log.Source)
+		e.explainOutage(view.Status, topology.RegistryGroup)
+	case view.Epoch == nil:
+		e.explainUnknownEpoch(view)
+	default:
+		newEvaluation(e, signed, view).explainDecision()
+	}
+	if view.Log.Warning != "" {
+		e.addFinding("Note: %s.", view.Log.Warning)
+	}
+	return e
+}
+
+func (e *Explanation) explainUnknownEpoch(view *admin.KeyView) {
+	e.setVerdict(certificate.VerdictHold, certificate.ReasonUnknownCommittee)
+	state := view.Log.State
+	if numbers := state.ListEpochNumbers(e.Committee); len(numbers) > 0 {
+		e.addFinding("Committee %s has no epoch %d. Its highest registered epochs are %v.", e.Committee, e.Epoch, numbers[max(len(numbers)-maxListedNames, 0):])
+		e.addStep("See which epochs are active. If the approvers signed for the wrong one, have them sign again.", "committee", e.Committee)
+	} else {
+		e.addFinding("Mesh %q has no committee %s.", view.Mesh, e.Committee)
+		if similar := slices.DeleteFunc(slices.Clone(state.ListCommittees()), func(name string) bool { return !strings.EqualFold(name, e.Committee) }); len(similar) > 0 {
+			e.addFinding("Names are case-sensitive, and it has %s.", strings.Join(similar[:min(len(similar), maxListedNames)], ", "))
+		}
+		e.addStep("Check the committee's name, and that this is the right mesh.", "committee")
+	}
+	e.addStep("If the epoch should exist, register it. The same certificate then gets a verdict.", "registry", "apply", "REGISTRY_FILE")
+}
+
+// explainOutage describes a group of which no majority answers.
+func (e *Explanation) explainOutage(status *admin.Status, id topology.GroupID) {
+	group := status.FindGroup(id)
+	if group == nil {
+		e.addFinding("The address book lacks group %d.", id)
+		e.addStep("Publish the address book again, from the newest copy of the admin directory.", "topology", "activate")
+		return
+	}
+	majority := topology.Layout{Replicas: len(group.Nodes)}.Majority()
+	e.addFinding("Group %d has %d ready owners of %d, and needs %d.", id, group.ReadyCount, len(group.Nodes), majority)
+	if group.Health != admin.Unavailable {
+		e.addFinding("They do not complete a read, so they may be cut off from each other.")
+	}
+	var down []string
+	for _, node := range group.Nodes {
+		address := node.Endpoint
+		if node.Site != "" {
+			address += " in site " + node.Site
+		}
+		if node.Error != "" {
+			down = append(down, node.ID)
+			e.addFinding("%s at %s is unusable: %s.", node.ID, address, node.Error)
+		} else if !node.Ready {
+			e.addFinding("%s at %s waits for %s.", node.ID, address, node.WaitingFor)
+		}
+	}
+	if len(down) > 0 {
+		e.addStep(fmt.Sprintf("Start %s, each on its own host, or repair the network to them.", strings.Join(down, ", ")), "node", "--id", down[0])
+		e.addStep("Only if a machine is permanently lost, replace its node.", "topology", "replace", "NODE", "--host", "NEW_HOST")
+	}
+	if group.Advice != "" {
+		e.addStep(fmt.Sprintf("Group %d waits for an operator: %s.", id, group.Advice))
+	}
+	e.addStep("Follow the recovery. Restart no node because it is not ready.", "status")
+}
