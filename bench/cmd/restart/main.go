@@ -1,4 +1,4 @@
-// Command restart measures how one group of six recovers from a crash of all its nodes under
+// Command restart measures how one group recovers from a crash of all its nodes under
 // the load of many clients.
 package main
 
@@ -16,7 +16,8 @@ import (
 type options struct {
 	executable, parentDirectory  string
 	clientCount, rate            int
-	deadNodeCount, nodeCPUCount  int
+	nodeCount, deadNodeCount     int
+	nodeCPUCount                 int
 	preparation, outage, measure time.Duration
 }
 
@@ -33,8 +34,9 @@ func main() {
 	flags.StringVar(&o.parentDirectory, "directory", os.TempDir(), "parent of the temporary data directory; must be on the disk to measure, not on tmpfs")
 	flags.IntVar(&o.clientCount, "clients", 10000, "clients, each with its own identity and connections")
 	flags.IntVar(&o.rate, "rate", 3000, "new certificates per second")
+	flags.IntVar(&o.nodeCount, "nodes", 6, "size of the group; 1 gives a small machine the load of one owner")
 	flags.IntVar(&o.deadNodeCount, "dead-nodes", 0, "nodes that do not start again; 2 is a dead site")
-	flags.IntVar(&o.nodeCPUCount, "node-cpus", 2*nodeCount, "CPUs of all nodes, which share them unless six divides the number; the load gets the others")
+	flags.IntVar(&o.nodeCPUCount, "node-cpus", 12, "CPUs of all nodes, which share them unless --nodes divides the number; the load gets the others")
 	flags.DurationVar(&o.preparation, "preparation", 20*time.Second, "time for the load to sign its certificates and connect")
 	flags.DurationVar(&o.outage, "outage", 3*time.Second, "time from the kill to the restart, in whole seconds")
 	flags.DurationVar(&o.measure, "duration", 12*time.Second, "length of the load after the restart, in whole seconds")
@@ -42,8 +44,8 @@ func main() {
 }
 
 func runInNewDirectory(command *cobra.Command, o options) error {
-	if o.deadNodeCount < 0 || o.deadNodeCount >= nodeCount/2 {
-		return fmt.Errorf("--dead-nodes is %d, expected 0 to %d", o.deadNodeCount, nodeCount/2-1)
+	if maxCount := (o.nodeCount - 1) / 2; o.deadNodeCount < 0 || o.deadNodeCount > maxCount {
+		return fmt.Errorf("--dead-nodes is %d, expected 0 to %d", o.deadNodeCount, maxCount)
 	}
 	directory, err := os.MkdirTemp(o.parentDirectory, "qcmesh-bench-")
 	if err != nil {

@@ -20,7 +20,6 @@ import (
 )
 
 const (
-	nodeCount    = 6
 	portsPerNode = 3
 	// clientsPerShard keeps a load process below 20,000 file descriptors.
 	clientsPerShard = 2000
@@ -35,13 +34,13 @@ type scenario struct {
 	directory string
 	basePort  int
 	// nodeCPUs and loadCPUs are lists for taskset(1).
-	nodeCPUs [nodeCount]string
+	nodeCPUs []string
 	loadCPUs string
 	nodes    []*supervisor.Process
 }
 
 func runScenario(ctx context.Context, o options, directory string) (*result, error) {
-	ports, err := supervisor.ReservePorts(nodeCount)
+	ports, err := supervisor.ReservePorts(o.nodeCount)
 	if err != nil {
 		return nil, err
 	}
@@ -51,10 +50,10 @@ func runScenario(ctx context.Context, o options, directory string) (*result, err
 	if err := s.divideCPUs(); err != nil {
 		return nil, err
 	}
-	if _, err := s.runCommand(ctx, "init", "--nodes", nodeCount, "--base-port", s.basePort); err != nil {
+	if _, err := s.runCommand(ctx, "init", "--nodes", s.nodeCount, "--replicas", s.nodeCount, "--base-port", s.basePort); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(s.startNodes(ctx, nodeCount), s.waitUntilReady(ctx)); err != nil {
+	if err := errors.Join(s.startNodes(ctx, s.nodeCount), s.waitUntilReady(ctx)); err != nil {
 		return nil, err
 	}
 
@@ -89,12 +88,12 @@ func (s *scenario) divideCPUs() error {
 	if s.nodeCPUCount < 1 || s.nodeCPUCount >= len(cpus) {
 		return fmt.Errorf("--node-cpus is %d, expected 1 to %d", s.nodeCPUCount, len(cpus)-1)
 	}
-	for node := range nodeCount {
+	for node := range s.nodeCount {
 		own := cpus[:s.nodeCPUCount]
-		if share := s.nodeCPUCount / nodeCount; s.nodeCPUCount%nodeCount == 0 {
+		if share := s.nodeCPUCount / s.nodeCount; s.nodeCPUCount%s.nodeCount == 0 {
 			own = own[node*share:][:share]
 		}
-		s.nodeCPUs[node] = strings.Join(own, ",")
+		s.nodeCPUs = append(s.nodeCPUs, strings.Join(own, ","))
 	}
 	s.loadCPUs = strings.Join(cpus[s.nodeCPUCount:], ",")
 	return nil
@@ -140,7 +139,7 @@ func (s *scenario) injectFault(ctx context.Context, start time.Time, r *result) 
 			s.killNodes()
 		}
 		if elapsed == healthyDuration+s.outage {
-			if err := s.startNodes(ctx, nodeCount-s.deadNodeCount); err != nil {
+			if err := s.startNodes(ctx, s.nodeCount-s.deadNodeCount); err != nil {
 				return err
 			}
 		}
