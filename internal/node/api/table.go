@@ -170,8 +170,14 @@ func (t *ConnectionTable) RemoveConnection(conn net.Conn) {
 	}
 }
 
-// MarkProgress makes an idle connection the last of its account to be replaced.
-func (t *ConnectionTable) MarkProgress(conn net.Conn) { t.addRequests(conn, 0) }
+// SetBusy keeps a connection from being replaced until the matching call with isBusy unset, after which it is the newest idle one.
+func (t *ConnectionTable) SetBusy(conn net.Conn, isBusy bool) {
+	if isBusy {
+		t.addRequests(conn, 1)
+	} else {
+		t.addRequests(conn, -1)
+	}
+}
 
 // CloseByCertificate closes the authenticated connections whose certificate isRejected.
 func (t *ConnectionTable) CloseByCertificate(isRejected func(*x509.Certificate) bool) {

@@ -109,15 +109,18 @@ func TestConnectionThatExpectsARequestProtectsNoLaterOne(t *testing.T) {
 	f.requireClosed(t, 1)
 }
 
-func TestConnectionThatMakesProgressOutlastsOlderAndNewerOnes(t *testing.T) {
+func TestConnectionThatWaitedForTheNodeOutlastsOlderAndNewerOnes(t *testing.T) {
 	f := newTableFixture()
 	for number := range 3 {
 		f.add("address", number, 3)
 	}
-	f.MarkProgress(numberedConn{number: 0})
+	f.SetBusy(numberedConn{number: 0}, true)
 	f.add("address", 3, 3)
 	f.add("address", 4, 3)
-	f.requireClosed(t, 1, 2)
+	f.requireClosed(t, 1)
+	f.SetBusy(numberedConn{number: 0}, false)
+	f.add("address", 5, 3)
+	f.requireClosed(t, 1, 2, 3)
 }
 
 func TestAnonymousConnectionsAreBoundedBelowALargeConnectionLimit(t *testing.T) {

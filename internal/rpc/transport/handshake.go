@@ -1,11 +1,16 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"hash/maphash"
 	"net"
 	"runtime"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -16,46 +21,67 @@ const maxHandshakeBytes = 16 << 10
 // maxServerHandshakeBytes is that bound for a dialed connection. A server also names the CAs that it trusts, in up to 64 KiB.
 const maxServerHandshakeBytes = maxHandshakeBytes + 64<<10
 
+const (
+	// handshakeTimeSlice is the CPU time that handshakes may use between two yields. A yield before each
+	// step would limit a busy verifier to a few hundred handshakes a second.
+	handshakeTimeSlice = time.Millisecond
+	// minRemainingTime keeps a handshake from starting that could not end before its deadline.
+	minRemainingTime = time.Second
+	// addressQueueCount is the number of queues among which the clients' addresses are divided.
+	addressQueueCount = 256
+)
+
+var errAbandoned = errors.New("the connection was closed, or had almost timed out, before its TLS handshake began")
+
 // HandshakeLimiter keeps a burst of TLS handshakes from delaying established connections. A
 // handshake needs a permit while it computes, and returns it while it waits for the other end.
+// Handshakes that have started come first. The others start in order of arrival, in round robin among addresses.
 type HandshakeLimiter struct {
-	// AfterEntry, if set, gets the connection under TLS when its handshake gets its first permit.
-	AfterEntry func(net.Conn)
+	// ReportWait, if set, gets the connection under TLS when its first input starts to wait for a permit, and when that wait ends.
+	ReportWait func(conn net.Conn, isWaiting bool)
 	// AfterHandshake, if set, gets the connection under TLS when its handshake has ended or failed.
 	AfterHandshake func(net.Conn)
 
 	permits *semaphore.Weighted
-	// entry lets only one new handshake at a time wait for a permit, so that those which have
-	// started finish first.
-	entry             *semaphore.Weighted
-	beforeComputation func(context.Context) error
+	// entry lets only one new handshake at a time wait for a permit, and each of addressEntries only one for entry.
+	entry          *semaphore.Weighted
+	addressEntries [addressQueueCount]*semaphore.Weighted
+	addressSeed    maphash.Seed
+	yield          func(context.Context) error
+	// usedTime sums the time for which permits were held since the last yield.
+	usedTime atomic.Int64
 }
 
-// NewHandshakeLimiter returns a limiter that uses at most half of the threads. A handshake calls
-// beforeComputation each time it gets a permit. That function waits until more urgent work has run.
-func NewHandshakeLimiter(beforeComputation func(context.Context) error) *HandshakeLimiter {
-	return &HandshakeLimiter{permits: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))), entry: semaphore.NewWeighted(1), beforeComputation: beforeComputation}
+// NewHandshakeLimiter returns a limiter that uses at most half of the threads. After each
+// handshakeTimeSlice it calls yield, which waits until more urgent work has run.
+func NewHandshakeLimiter(yield func(context.Context) error) *HandshakeLimiter {
+	l := &HandshakeLimiter{
+		permits: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))), entry: semaphore.NewWeighted(1), addressSeed: maphash.MakeSeed(), yield: yield,
+	}
+	for index := range l.addressEntries {
+		l.addressEntries[index] = semaphore.NewWeighted(1)
+	}
+	return l
 }
 
 // Handshake runs the handshake of a connection from Listen.
 func (l *HandshakeLimiter) Handshake(ctx context.Context, conn *tls.Conn) error {
-	return l.runHandshake(conn, &limitedHandshake{ctx: ctx, limiter: l})
+	handshake := &limitedHandshake{ctx: ctx, limiter: l}
+	handshake.entryErr = handshake.enter(conn.NetConn().(*socket))
+	return l.runHandshake(conn, handshake)
 }
 
 // HandshakeWithPriority is Handshake ahead of all that have not started. After a restart
 // every client dials at once, and none can be served until the node has reached its peers.
 func (l *HandshakeLimiter) HandshakeWithPriority(ctx context.Context, conn *tls.Conn) error {
-	return l.runHandshake(conn, &limitedHandshake{ctx: ctx, limiter: l, hasEntered: true})
+	return l.runHandshake(conn, &limitedHandshake{ctx: ctx, limiter: l})
 }
 
 // waitForEntry returns when a new handshake would get its first permit.
 func (l *HandshakeLimiter) waitForEntry(ctx context.Context) error {
 	handshake := &limitedHandshake{ctx: ctx, limiter: l}
 	defer handshake.release()
-	if err := handshake.acquire(); err != nil {
-		return err
-	}
-	return l.beforeComputation(ctx)
+	return handshake.acquire(l.entry)
 }
 
 func (l *HandshakeLimiter) runHandshake(conn *tls.Conn, handshake *limitedHandshake) error {
@@ -76,29 +102,34 @@ func (l *HandshakeLimiter) runHandshake(conn *tls.Conn, handshake *limitedHandsh
 
 // limitedHandshake is the state of one handshake under a limiter.
 type limitedHandshake struct {
-	ctx                     context.Context
-	limiter                 *HandshakeLimiter
-	hasEntered, isHeld      bool
+	ctx     context.Context
+	limiter *HandshakeLimiter
+	// The first read returns the result of enter, so that the tls.Conn has the error.
+	firstInput []byte
+	entryErr   error
+	// acquiredAt is zero without a permit.
+	acquiredAt              time.Time
 	receivedBytes, maxBytes int
 }
 
 // read returns the permit while it waits for input. Unless it fails, it holds one again afterwards.
 func (h *limitedHandshake) read(s *socket, buffer []byte) (int, error) {
+	if h.entryErr != nil {
+		return 0, h.entryErr
+	}
+	if len(h.firstInput) > 0 {
+		count := copy(buffer, h.firstInput)
+		h.firstInput = h.firstInput[count:]
+		return count, nil
+	}
 	h.release()
 	if h.receivedBytes >= h.maxBytes {
 		return 0, fmt.Errorf("the TLS handshake is incomplete after %d bytes, expected at most %d", h.receivedBytes, h.maxBytes)
 	}
 	count, err := s.Conn.Read(buffer)
-	isFirst := h.receivedBytes == 0
 	h.receivedBytes += count
 	if err == nil {
 		err = h.acquire()
-	}
-	if err == nil && isFirst && h.limiter.AfterEntry != nil {
-		h.limiter.AfterEntry(s)
-	}
-	if err == nil {
-		err = h.limiter.beforeComputation(h.ctx)
 	}
 	if err != nil {
 		return 0, err
@@ -106,21 +137,58 @@ func (h *limitedHandshake) read(s *socket, buffer []byte) (int, error) {
 	return count, nil
 }
 
-func (h *limitedHandshake) acquire() error {
-	if !h.hasEntered {
-		if err := h.limiter.entry.Acquire(h.ctx, 1); err != nil {
-			return err
-		}
-		defer h.limiter.entry.Release(1)
+// enter waits for an accepted connection's first input, and then for a permit. It runs before
+// crypto/tls, whose calls would double the stack of each waiting connection.
+func (h *limitedHandshake) enter(s *socket) error {
+	stopClosing := context.AfterFunc(h.ctx, func() { s.Close() })
+	input := make([]byte, recordHeaderSize)
+	count, err := s.Conn.Read(input)
+	stopClosing()
+	if err != nil {
+		return cmp.Or(h.ctx.Err(), err)
 	}
-	err := h.limiter.permits.Acquire(h.ctx, 1)
-	h.hasEntered, h.isHeld = true, err == nil
+	h.firstInput, h.receivedBytes = input[:count], count
+	if report := h.limiter.ReportWait; report != nil {
+		report(s, true)
+		defer report(s, false)
+	}
+	host, _, _ := net.SplitHostPort(s.RemoteAddr().String())
+	if err := h.acquire(h.limiter.addressEntries[maphash.String(h.limiter.addressSeed, host)%addressQueueCount], h.limiter.entry); err != nil {
+		return err
+	}
+	if deadline, hasDeadline := h.ctx.Deadline(); hasDeadline && time.Until(deadline) < minRemainingTime || isClosedByPeer(s.Conn) {
+		return errAbandoned
+	}
+	return nil
+}
+
+// acquire holds entries, in their order, while it waits for a permit.
+func (h *limitedHandshake) acquire(entries ...*semaphore.Weighted) error {
+	if err := h.waitForPermit(entries); err != nil {
+		return err
+	}
+	var err error
+	if used := h.limiter.usedTime.Load(); used >= int64(handshakeTimeSlice) && h.limiter.usedTime.CompareAndSwap(used, 0) {
+		err = h.limiter.yield(h.ctx)
+	}
+	h.acquiredAt = time.Now()
 	return err
 }
 
+func (h *limitedHandshake) waitForPermit(entries []*semaphore.Weighted) error {
+	for _, entry := range entries {
+		if err := entry.Acquire(h.ctx, 1); err != nil {
+			return err
+		}
+		defer entry.Release(1)
+	}
+	return h.limiter.permits.Acquire(h.ctx, 1)
+}
+
 func (h *limitedHandshake) release() {
-	if h.isHeld {
-		h.isHeld = false
+	if !h.acquiredAt.IsZero() {
+		h.limiter.usedTime.Add(int64(time.Since(h.acquiredAt)))
+		h.acquiredAt = time.Time{}
 		h.limiter.permits.Release(1)
 	}
 }
