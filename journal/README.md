@@ -490,6 +490,8 @@ Bugs:
 Decisions:
 
 - [Signatures without AVX-512: one engine, two instruction sets](decisions/signature-avx2.md)
+- [Signatures without IFMA: fewer lanes, double precision, one inversion](decisions/signature-fma.md)
+- [Key tables before the first signature](decisions/key-tables.md)
 - [Signature review](decisions/signature-review.md)
 - [Signatures in a server: new keys and cold caches](decisions/signature-server-cost.md)
 - [Signature verification: comb tables on eight lanes](decisions/signature-verification.md)
@@ -508,6 +510,7 @@ Bugs:
 
 Decisions:
 
+- [The cost of a request that arrives alone, and huge pages](decisions/huge-pages.md)
 - [The baseline commit](decisions/baseline.md)
 - [The direct reference](decisions/direct-reference.md)
 - [Direct votes](decisions/direct-votes.md)

@@ -4,11 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"runtime/debug"
 	"sync/atomic"
 	"time"
-
-	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/wilhaven/qcmesh/internal/node/api"
 	"github.com/wilhaven/qcmesh/internal/protocol/admission"
@@ -30,20 +27,6 @@ type connectionLimit struct {
 	count int
 	// cause names the resource that count follows from.
 	cause string
-}
-
-// readConnectionLimit ignores the memory if its size is unknown.
-func readConnectionLimit() connectionLimit {
-	memoryBytes := uint64(math.MaxInt64)
-	for _, readLimit := range []memlimit.Provider{memlimit.FromCgroup, memlimit.FromSystem} {
-		if limit, err := readLimit(); err == nil {
-			memoryBytes = min(memoryBytes, limit)
-		}
-	}
-	if !isMemoryLimitAutomatic() {
-		memoryBytes = min(memoryBytes, uint64(debug.SetMemoryLimit(-1)))
-	}
-	return chooseConnectionLimit(api.GetConnectionLimit(), memoryBytes)
 }
 
 // chooseConnectionLimit takes a result of api.GetConnectionLimit.

@@ -2,11 +2,14 @@ package node
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
 // Requests allocate almost nothing, so after a prune, a refill or a burst the
@@ -24,12 +27,13 @@ const (
 
 // releaseMemoryAfterBursts returns unused memory to the operating system after each
 // burst of allocations, until ctx ends. It also keeps the runtime's memory limit current.
-func releaseMemoryAfterBursts(ctx context.Context) {
+// countExternalBytes returns the resident memory that the runtime does not manage.
+func releaseMemoryAfterBursts(ctx context.Context, countExternalBytes func() int) {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	var previousTotal, burstBytes, quietCount uint64
 	var memoryLimit int64
 	for ticks := time.Tick(allocationSampleInterval); ; {
-		memoryLimit = limitGarbage(memoryLimit)
+		memoryLimit = limitGarbage(memoryLimit, int64(countExternalBytes()))
 		select {
 		case <-ctx.Done():
 			return
@@ -55,10 +59,10 @@ const softMemoryLimitBytes = 448 << 20
 
 // limitGarbage makes the collector run before garbage takes the process beyond softMemoryLimitBytes, and returns
 // the new limit. That rises with the live memory, so a larger registry does not cause continuous collections.
-func limitGarbage(previousLimit int64) (limit int64) {
+func limitGarbage(previousLimit, externalBytes int64) (limit int64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	metrics.Read(samples)
-	limit = max(softMemoryLimitBytes, int64(samples[0].Value.Uint64()+samples[1].Value.Uint64())*5/4)
+	limit = max(softMemoryLimitBytes-externalBytes, int64(samples[0].Value.Uint64()+samples[1].Value.Uint64())*5/4)
 	if limit != previousLimit && isMemoryLimitAutomatic() {
 		debug.SetMemoryLimit(limit) // stops the world
 	}
@@ -66,3 +70,21 @@ func limitGarbage(previousLimit int64) (limit int64) {
 }
 
 func isMemoryLimitAutomatic() bool { return os.Getenv("GOMEMLIMIT") == "" }
+
+// memorySizes are the host's memory, and the least of that, the cgroup's limit and GOMEMLIMIT. An unknown size is math.MaxInt64.
+type memorySizes struct{ hostBytes, ownBytes uint64 }
+
+func readMemorySizes() memorySizes {
+	readOrMax := func(read memlimit.Provider) uint64 {
+		if size, err := read(); err == nil {
+			return size
+		}
+		return math.MaxInt64
+	}
+	sizes := memorySizes{hostBytes: readOrMax(memlimit.FromSystem)}
+	sizes.ownBytes = min(sizes.hostBytes, readOrMax(memlimit.FromCgroup))
+	if !isMemoryLimitAutomatic() {
+		sizes.ownBytes = min(sizes.ownBytes, uint64(debug.SetMemoryLimit(-1)))
+	}
+	return sizes
+}
