@@ -94,6 +94,7 @@ Decisions:
 - [Session tickets](decisions/session-tickets.md)
 - [One overload policy](decisions/isolation.md)
 - [Who owns the Go client's state](decisions/collector-ownership.md)
+- [Lost packets while a site is down](decisions/lost-packets.md)
 - [A gateway or a watch that cannot work says so](decisions/silent-clients.md)
 - [Why gRPC and JSON are slower than the Go client](decisions/stock-clients.md)
 
@@ -347,6 +348,7 @@ Decisions:
 - [One value per Paxos ballot](decisions/one-value-per-ballot.md)
 - [Registry log, barrier and gossip](decisions/registry-log.md)
 - [A registry that does not grow with its history](decisions/registry-snapshots.md)
+- [Revoking a signer or an ancestor](decisions/signer-revocation.md)
 
 Bugs:
 
