@@ -3,30 +3,26 @@ package storage
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/wilhaven/qcmesh/internal/storage/uring"
+	"github.com/wilhaven/qcmesh/internal/storage/committhread"
 )
 
 // maxDirectSize bounds the bytes between two syncs of a file from OpenDirect.
 const maxDirectSize = 256 << 10
 
 // directFile collects writes, and passes them to the device in one request that is durable when it
-// completes. With io_uring no thread blocks meanwhile, so Go's scheduler need not start another.
-// See journal/decisions/direct-commit.md.
+// completes. It also implements CommitThread. See journal/decisions/direct-commit.md.
 //
 // It must not extend the file: before Linux 6.7, ext4 could complete such a write before the new
 // size was durable (kernel commit 91562895f803).
 type directFile struct {
+	*committhread.Thread
 	file *os.File
-	// ring is nil if the process may not use io_uring; ringError says why.
-	ring      *uring.Ring
-	ringError error
 	// pending belongs at offset.
 	pending []byte
 	offset  int64
@@ -45,11 +41,13 @@ func (OSFS) OpenDirect(path string) (WritableFile, error) {
 	if err != nil {
 		return nil, errors.Join(err, unix.Munmap(memory))
 	}
-	if err := waitForLock(file); err != nil {
+	result := &directFile{file: file, pending: memory[:0]}
+	if err = waitForLock(file); err == nil {
+		result.Thread, err = committhread.New(file)
+	}
+	if err != nil {
 		return nil, errors.Join(err, file.Close(), unix.Munmap(memory))
 	}
-	result := &directFile{file: file, pending: memory[:0]}
-	result.ring, result.ringError = uring.New()
 	return result, nil
 }
 
@@ -68,14 +66,6 @@ func waitForLock(file *os.File) error {
 	}
 }
 
-// GetUringError returns why commits do not use io_uring and so block a thread, or nil if they use it.
-func (s *Store) GetUringError() error {
-	if direct, isDirect := s.writer.journal.direct.(*directFile); isDirect {
-		return direct.ringError
-	}
-	return nil
-}
-
 func (f *directFile) WriteAt(data []byte, offset int64) (int, error) {
 	if len(f.pending) == 0 {
 		f.offset = offset
@@ -88,32 +78,15 @@ func (f *directFile) WriteAt(data []byte, offset int64) (int, error) {
 	return len(data), nil
 }
 
-// takePending returns the collected writes, which stay valid until the next WriteAt.
-func (f *directFile) takePending() []byte {
-	data := f.pending
-	f.pending = f.pending[:0]
-	return data
-}
+func (f *directFile) GetBuffer() []byte { return f.pending[:0] }
 
 func (f *directFile) Sync() error {
-	data := f.takePending()
-	if f.ring == nil {
-		_, err := f.file.WriteAt(data, f.offset)
-		return err
-	}
-	for written := 0; written < len(data); {
-		count, err := f.ring.WriteAt(f.file, data[written:], f.offset+int64(written))
-		if err != nil {
-			return &fs.PathError{Op: "write", Path: f.file.Name(), Err: err}
-		}
-		written += count
-	}
-	return nil
+	_, err := f.file.WriteAt(f.pending, f.offset)
+	f.pending = f.pending[:0]
+	return err
 }
 
-func (f *directFile) Close() (err error) {
-	if f.ring != nil {
-		err = f.ring.Close()
-	}
-	return errors.Join(err, fileLock{f.file}.Close(), unix.Munmap(f.pending[:maxDirectSize]))
+func (f *directFile) Close() error {
+	f.Thread.Close()
+	return errors.Join(fileLock{f.file}.Close(), unix.Munmap(f.pending[:maxDirectSize]))
 }

@@ -90,6 +90,6 @@
 // Version 2 lacks the three fields after the version, has one space per pruned range, and pads batches
 // to 512 bytes. Open keeps its segments as they are, and starts a new one.
 //
-// The subdirectories hold the kernel interfaces for commits, and the types that peer
+// The subdirectories hold the thread that commits for an event loop, and the types that peer
 // messages share. These packages may import only each other and base.
 package storage

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
-	"github.com/wilhaven/qcmesh/internal/storage/uring"
+	"github.com/wilhaven/qcmesh/internal/storage/committhread"
 )
 
 // FS is the file system under a store. Implementations must be safe for concurrent use.
@@ -57,6 +57,8 @@ type File interface {
 	Truncate(size int64) error
 	GetSize() (int64, error)
 	GetTimes() (FileTimes, error)
+	// GetID does no I/O.
+	GetID() committhread.FileID
 	// IsLinkedAt reports whether path refers to this file.
 	IsLinkedAt(path string) (bool, error)
 	// ReadCachedAt fills buffer only if that needs no wait for the disk, and reports whether it did.
@@ -69,8 +71,7 @@ type FileTimes struct {
 	Modification int64
 }
 
-// OSFS is the operating system's file system, and the default FS. The calls that may wait for the
-// disk while the store commits go through uring.RunBlocking.
+// OSFS is the operating system's file system, and the default FS.
 type OSFS struct{}
 
 // MakeDirectory implements FS.
@@ -115,9 +116,7 @@ func (OSFS) ListDirectory(directory string) ([]string, error) {
 }
 
 // SyncDirectory implements FS.
-func (OSFS) SyncDirectory(directory string) error {
-	return uring.RunBlocking(func() error { return atomicfile.SyncDirectory(directory) })
-}
+func (OSFS) SyncDirectory(directory string) error { return atomicfile.SyncDirectory(directory) }
 
 // GetFreeBytes implements FS.
 func (OSFS) GetFreeBytes(directory string) (uint64, error) {
@@ -135,32 +134,26 @@ func (OSFS) Create(path string) (File, error) { return openOSFile(path, os.O_CRE
 func (OSFS) Open(path string) (File, error) { return openOSFile(path, 0) }
 
 // Rename implements FS.
-func (OSFS) Rename(oldPath, newPath string) error {
-	return uring.RunBlocking(func() error { return os.Rename(oldPath, newPath) })
-}
+func (OSFS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
 
 // Remove implements FS.
-func (OSFS) Remove(path string) error {
-	return uring.RunBlocking(func() error { return os.Remove(path) })
+func (OSFS) Remove(path string) error { return os.Remove(path) }
+
+type osFile struct {
+	*os.File
+	id committhread.FileID
 }
 
-type osFile struct{ *os.File }
-
-func openPath(path string, flags int) (file *os.File, err error) {
-	err = uring.RunBlocking(func() (err error) {
-		file, err = os.OpenFile(path, flags, 0o600)
-		return err
-	})
-	return file, err
+// newOSFile closes file if it fails.
+func newOSFile(file *os.File) (osFile, error) {
+	var status unix.Stat_t
+	if err := unix.Fstat(int(file.Fd()), &status); err != nil {
+		return osFile{}, errors.Join(&fs.PathError{Op: "stat", Path: file.Name(), Err: err}, file.Close())
+	}
+	return osFile{file, committhread.FileID{Device: status.Dev, Inode: status.Ino}}, nil
 }
 
-func transferBytes(transfer func([]byte, int64) (int, error), buffer []byte, offset int64) (count int, err error) {
-	err = uring.RunBlocking(func() (err error) {
-		count, err = transfer(buffer, offset)
-		return err
-	})
-	return count, err
-}
+func openPath(path string, flags int) (*os.File, error) { return os.OpenFile(path, flags, 0o600) }
 
 func openOSFile(path string, flags int) (File, error) {
 	// An access time update can make a read wait for the file system's journal.
@@ -172,22 +165,12 @@ func openOSFile(path string, flags int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{file}, nil
+	return newOSFile(file)
 }
 
-func (f osFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	return transferBytes(f.File.ReadAt, buffer, offset)
-}
+func (f osFile) GetID() committhread.FileID { return f.id }
 
-func (f osFile) WriteAt(data []byte, offset int64) (int, error) {
-	return transferBytes(f.File.WriteAt, data, offset)
-}
-
-// Close frees the blocks of a deleted file.
-func (f osFile) Close() error { return uring.RunBlocking(f.File.Close) }
-func (f osFile) Sync() error  { return uring.RunBlocking(f.syncData) }
-
-func (f osFile) syncData() error {
+func (f osFile) Sync() error {
 	connection, err := f.SyscallConn()
 	if err != nil {
 		return err

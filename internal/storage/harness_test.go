@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -102,17 +103,26 @@ func formatMemoryFSWith(t testing.TB, seed uint64, thresholds *limits) *memoryFS
 	return fileSystem
 }
 
-// commitAndWait returns once OnDurable covers every Put, or with the argument of OnFailure.
+// commitAndWait commits as an event loop does. It returns once every Put is reported durable, or with the argument of OnFailure.
 func (s *testStore) commitAndWait() error {
-	end := s.GetEnd()
-	s.Commit()
-	for s.known < end {
+	end, start := s.GetEnd(), time.Now()
+	for s.SubmitCommit(); s.known < end; {
 		select {
-		case s.known = <-s.reported:
+		case reported := <-s.reported:
+			s.known = max(s.known, reported)
 		case err := <-s.failures:
 			return err
-		case <-time.After(testTimeout):
-			s.t.Fatalf("no callback for position %d", end)
+		default:
+			s.known = max(s.known, s.CollectCommit())
+			s.SubmitCommit()
+			switch elapsed := time.Since(start); {
+			case elapsed > testTimeout:
+				s.t.Fatalf("position %d was not reported durable", end)
+			case elapsed > 100*time.Microsecond:
+				time.Sleep(20 * time.Microsecond)
+			default:
+				runtime.Gosched()
+			}
 		}
 	}
 	return nil

@@ -88,10 +88,15 @@ func (w *journalWriter) prepareFrame(base logVersion, end Position, batch []exte
 	return next
 }
 
+// getNextLocation returns the range after the newest frame, which may be in use or beyond the file's end.
+func (w *journalWriter) getNextLocation(size int64) fileRange {
+	return fileRange{w.newest.location.end, w.newest.location.end + size}
+}
+
 // findSpace returns the location for a frame of the given size. isFree is false if that extends the file.
 // It prefers the offset after the newest frame, so that old frames stay as long as possible.
 func (w *journalWriter) findSpace(size int64) (location fileRange, isFree bool) {
-	location = fileRange{w.newest.location.end, w.newest.location.end + size}
+	location = w.getNextLocation(size)
 	if w.isUnused(location) && (location.end <= w.size || time.Since(w.wrapTime) < w.limits.minJournalWrapInterval && w.canGrow()) {
 		return location, location.end <= w.size
 	}
@@ -158,12 +163,17 @@ func (w *journalWriter) writeFrame(next frame, location fileRange, batch []exten
 	if err := target.Sync(); err != nil {
 		return err
 	}
-	if location.start < w.newest.location.start {
+	w.recordFrame(next, location.start+int64(len(data)))
+	return w.recordWrite()
+}
+
+// recordFrame makes written the newest frame. Its write has ended at writeEnd.
+func (w *journalWriter) recordFrame(written frame, writeEnd int64) {
+	if written.location.start < w.newest.location.start {
 		w.wrapTime = time.Now()
 	}
-	w.newest, w.size = next, max(w.size, location.start+int64(len(data)))
-	w.addUncovered(location)
-	return w.recordWrite()
+	w.newest, w.size = written, max(w.size, writeEnd)
+	w.addUncovered(written.location)
 }
 
 // recordWrite notes the modification time. It fails if the last write went to a deleted or truncated file.

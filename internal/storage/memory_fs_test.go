@@ -12,6 +12,8 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+
+	"github.com/wilhaven/qcmesh/internal/storage/committhread"
 )
 
 // memoryFS is a data directory and a journal directory, with a page cache and a disk.
@@ -261,7 +263,7 @@ func (m *memoryFS) Open(path string) (File, error) {
 		return nil, fs.ErrNotExist
 	}
 	m.openCount++
-	return &memoryFile{fs: m, node: node, path: path}, nil
+	return &memoryFile{fs: m, node: node, id: node.getID(), path: path}, nil
 }
 
 func (m *memoryFS) OpenDirect(path string) (WritableFile, error) {
@@ -269,7 +271,7 @@ func (m *memoryFS) OpenDirect(path string) (WritableFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &memoryDirectFile{File: file}, nil
+	return &memoryDirectFile{File: file, fileSystem: m, results: make(chan committhread.Result, 1)}, nil
 }
 
 func (m *memoryFS) OpenUncached(path string) (File, error) {
@@ -300,6 +302,7 @@ func (m *memoryFS) Remove(path string) error {
 type memoryFile struct {
 	fs         *memoryFS
 	node       *inode
+	id         committhread.FileID
 	path       string
 	isClosed   bool
 	isUncached bool
@@ -411,6 +414,8 @@ func (f *memoryFile) Close() error {
 // memoryDirectFile panics on a write that FS.OpenDirect does not permit.
 type memoryDirectFile struct {
 	File
+	fileSystem *memoryFS
+	results    chan committhread.Result
 	start, end int64 // The range written since the last Sync.
 }
 

@@ -22,7 +22,7 @@ func openAligned(path string, flags int, sector []byte) (*os.File, error) {
 		return nil, err
 	}
 	// Only a transfer checks the alignment. Later transfers report all other errors.
-	_, err = transferBytes(func(buffer []byte, offset int64) (int, error) { return unix.Pread(int(file.Fd()), buffer, offset) }, sector, 0)
+	_, err = unix.Pread(int(file.Fd()), sector, 0)
 	if errors.Is(err, syscall.EINVAL) {
 		return nil, errors.Join(err, file.Close())
 	}
@@ -47,17 +47,17 @@ func (OSFS) OpenUncached(path string) (File, error) {
 			_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // A file system in memory has no device to read.
 		}
 	}
+	result := &uncachedFile{sectors: sectors}
+	if err == nil {
+		result.osFile, err = newOSFile(file)
+	}
 	if err != nil {
 		return nil, errors.Join(err, unix.Munmap(sectors))
 	}
-	return &uncachedFile{osFile{file}, sectors}, nil
+	return result, nil
 }
 
-func (f *uncachedFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	return transferBytes(f.readThroughSectors, buffer, offset)
-}
-
-func (f *uncachedFile) readThroughSectors(buffer []byte, offset int64) (count int, err error) {
+func (f *uncachedFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
 	for count < len(buffer) {
 		start := offset + int64(count)
 		skipped := int(start % sectorSize)

@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/wilhaven/qcmesh/internal/storage/committhread"
 )
 
 const (
@@ -25,6 +27,7 @@ type CommitCounter struct {
 	// mutex is not held during a write, so that a stalled disk does not block CountSignals.
 	mutex       sync.Mutex
 	file        *os.File
+	descriptor  int
 	mapping     []byte
 	commitCount uint64
 	signalCount uint64
@@ -48,7 +51,7 @@ func (c *CommitCounter) Open(directory string) error {
 	_ = unix.Mlock(mapping) // If RLIMIT_MEMLOCK forbids it, a read after an eviction waits for the page.
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.file, c.mapping, c.commitCount = file, mapping, decodeCount(content)
+	c.file, c.descriptor, c.mapping, c.commitCount = file, int(file.Fd()), mapping, decodeCount(content)
 	return nil
 }
 
@@ -57,11 +60,24 @@ func (c *CommitCounter) RecordCommit() {
 	c.mutex.Lock()
 	c.compareCounts()
 	c.commitCount++
-	file, content := c.file, encodeCount(c.commitCount)
+	file, content := c.file, binary.NativeEndian.AppendUint64(nil, encodeCount(c.commitCount))
 	c.mutex.Unlock()
 	if file != nil {
 		_, _ = file.WriteAt(content, 0) // The store still compares its journal before each commit.
 	}
+}
+
+// PrepareIncrement is RecordCommit for a caller that makes the write. It makes no system call.
+func (c *CommitCounter) PrepareIncrement() committhread.Increment {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.compareCounts()
+	c.commitCount++
+	increment := committhread.Increment{Descriptor: -1, Previous: encodeCount(c.commitCount - 1), Next: encodeCount(c.commitCount)}
+	if c.file != nil {
+		increment.Descriptor = c.descriptor
+	}
+	return increment
 }
 
 // CountSignals returns how often the file has had a commit that this process has not recorded. It makes no system call.
@@ -104,10 +120,10 @@ func (c *CommitCounter) Close() error {
 }
 
 // encodeCount uses a Gray code. An increment changes one bit, so a read during the write sees the old or the new count.
-func encodeCount(count uint64) []byte { return binary.LittleEndian.AppendUint64(nil, count^count>>1) }
+func encodeCount(count uint64) uint64 { return count ^ count>>1 }
 
 func decodeCount(content []byte) uint64 {
-	count := binary.LittleEndian.Uint64(content)
+	count := binary.NativeEndian.Uint64(content)
 	for shift := 1; shift < 64; shift *= 2 {
 		count ^= count >> shift
 	}

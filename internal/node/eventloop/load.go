@@ -102,6 +102,11 @@ func (l *Loop) loadVerifier(addressBook, unadoptedBook authority.Signed) (*loade
 // startVerifier replaces the verifier with loaded.
 func (l *Loop) startVerifier(loaded *loadedVerifier) {
 	l.store, l.verifier, l.restart = loaded.store, loaded.verifier, restartState{}
+	if descriptor, hasDescriptor := l.store.GetCommitDescriptor(); hasDescriptor {
+		if err := l.poller.WatchDescriptor(descriptor, func() {}); err != nil {
+			l.verifier.Fail(fmt.Errorf("watch the store's commits: %w", err))
+		}
+	}
 	l.poller.Wake() // for the first Flush
 	l.publish()
 	loaded.environment.attachLoop(l)

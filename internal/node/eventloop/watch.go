@@ -22,11 +22,8 @@ type watcher struct {
 	isMajorityLost    bool
 }
 
-// Watch logs a fallback from io_uring, and then changes of the verifier's state until ctx ends. Start it before Run.
+// Watch logs changes of the verifier's state until ctx ends. Start it before Run.
 func (l *Loop) Watch(ctx context.Context) {
-	if err := l.store.GetUringError(); err != nil {
-		l.Logger.Warn("io_uring is unavailable, so a commit of the writer goroutine blocks a thread", "error", err)
-	}
 	w := &watcher{loop: l}
 	l.watcher = w
 	l.post(w.logChanges)

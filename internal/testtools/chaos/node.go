@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	nodeprocess "github.com/wilhaven/qcmesh/internal/node"
 	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/storage"
+	"github.com/wilhaven/qcmesh/internal/storage/committhread"
 )
 
 // NodeCommand is the subcommand that must call RunNode with its only argument.
@@ -93,10 +95,21 @@ func (f faultyFS) OpenDirect(path string) (storage.WritableFile, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return faultyDirectFile{faultyFile{file, direct, f}}, nil
+	return faultyDirectFile{faultyFile{file, direct, f}, direct.(storage.CommitThread)}, nil
 }
 
-type faultyDirectFile struct{ faultyFile }
+type faultyDirectFile struct {
+	faultyFile
+	storage.CommitThread
+}
+
+// Start makes the thread skip its write during a fault. The store then repeats it through WriteAt and Sync.
+func (f faultyDirectFile) Start(request *committhread.Request) {
+	if slices.ContainsFunc([]string{failingSyncMarker, slowDiskMarker, stalledDiskMarker, fullDiskMarker}, f.fileSystem.hasMarker) {
+		request.ModificationTime = -1
+	}
+	f.CommitThread.Start(request)
+}
 
 // Sync writes half of the batches that fail. Recovery must tolerate a batch that was
 // written, and only a lost one exposes an acknowledgement despite the error.

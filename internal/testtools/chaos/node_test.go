@@ -26,7 +26,7 @@ func TestFailingDirectSyncKeepsSomeBatchesAndLosesOthers(t *testing.T) {
 		t.Fatal(err)
 	}
 	writer := new(syncCountingFile)
-	file := faultyDirectFile{faultyFile{writer: writer, fileSystem: fileSystem}}
+	file := faultyDirectFile{faultyFile: faultyFile{writer: writer, fileSystem: fileSystem}}
 	const batchCount = 100
 	for range batchCount {
 		if err := file.Sync(); !errors.Is(err, syscall.EIO) {
