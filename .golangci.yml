@@ -123,6 +123,7 @@ linters:
             - github.com/wilhaven/qcmesh/internal/model
             - github.com/wilhaven/qcmesh/internal/protocol/collector$
             - github.com/wilhaven/qcmesh/internal/rpc
+            - github.com/wilhaven/qcmesh/internal/signature$
             - github.com/wilhaven/qcmesh/proto/
             - github.com/wilhaven/qcmesh/receipt
         node:

@@ -15,15 +15,26 @@ type Acceptance struct {
 	Mesh string
 	// GenesisHash separates two meshes with one name.
 	GenesisHash [32]byte
-	// Replicas is the number of owners in a group.
-	Replicas int
+	// Replicas is the number of owners in a group when the votes were signed. AddedOwnerCount
+	// of them were added after the mesh's creation.
+	Replicas, AddedOwnerCount int
 	Key
 	HeadDigest Digest
 	Threshold  int
 	// Signers are the counted signers, in the certificate's order.
 	Signers []PublicKey
+	// Signatures has the statement's signature by each of Signers. It is empty in format version 1.
+	Signatures []SignatureBytes
 	// Client is the identity that asked.
 	Client string
+}
+
+// Version returns the format version of the receipt, which is 1 or 2.
+func (a *Acceptance) Version() int {
+	if len(a.Signatures) == 0 {
+		return 1
+	}
+	return 2
 }
 
 // ReceiptVote is one owner's signed vote for an Acceptance.

@@ -11,13 +11,20 @@ import (
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
+// emptyVersion2Fields is what protojson adds to a receipt of version 1, whose checkers reject unknown fields.
+const emptyVersion2Fields = `,"signatures":[],"addedOwnerCount":0`
+
 // Marshal returns r as the JSON of a qcmesh.v1.Receipt, which `qcmesh receipt verify` reads.
 func Marshal(r *certificate.Receipt) ([]byte, error) {
 	content, err := protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(apiconvert.ReceiptToProto(r))
 	if err != nil {
 		return nil, err
 	}
-	var indented bytes.Buffer // protojson varies its white space between builds
+	var compact, indented bytes.Buffer // protojson varies its white space between builds
+	if err := json.Compact(&compact, content); err != nil {
+		return nil, err
+	}
+	content = bytes.Replace(compact.Bytes(), []byte(emptyVersion2Fields), nil, 1)
 	err = json.Indent(&indented, append(content, '\n'), "", "  ")
 	return indented.Bytes(), err
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/attestation"
+	"github.com/wilhaven/qcmesh/internal/model/registry/registrytest"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
@@ -52,7 +53,12 @@ func newDraft(issuer *ca.CA, replicas int, nodes ...topology.NodeID) *draft {
 	d.Acceptance = certificate.Acceptance{
 		Mesh: "local", GenesisHash: sha256.Sum256([]byte("genesis")), Replicas: replicas, Client: "client",
 		Key: certificate.Key{Committee: "eur", Epoch: 1, Round: 42}, HeadDigest: sha256.Sum256([]byte("release 42")),
-		Threshold: 2, Signers: []certificate.PublicKey{sha256.Sum256([]byte("signer 1")), sha256.Sum256([]byte("signer 2"))},
+		Threshold: 2,
+	}
+	signed := certificate.Certificate{Key: d.Key, HeadDigest: d.HeadDigest}
+	for index, name := range []string{"signer 1", "signer 2"} {
+		signed.Sign(d.Mesh, registrytest.DerivePrivateKey(name))
+		d.Signers, d.Signatures = append(d.Signers, signed.Signatures[index].PublicKey), append(d.Signatures, signed.Signatures[index].Signature)
 	}
 	for index, node := range nodes {
 		vote := certificate.ReceiptVote{

@@ -31,7 +31,7 @@ type nodeKey struct {
 	node       topology.NodeID
 	generation topology.KeyGeneration
 	// replicas is 0 if the certificate does not state the group size.
-	replicas int
+	replicas, addedOwnerCount int
 	// meshURI may be empty unless hasExternalCA is set. Such a CA may serve several meshes.
 	meshURI       string
 	hasExternalCA bool
@@ -114,11 +114,20 @@ func (k *nodeKey) readSubject(leaf *x509.Certificate) error {
 	if err != nil {
 		return err
 	}
-	var nodeErr, replicasErr error
+	var nodeErr, replicasErr, addedErr error
 	k.generation, k.meshURI = subject.KeyGeneration, credentials.GetMeshURI(leaf)
 	k.node, nodeErr = topology.ParseNodeID(subject.Name)
 	k.replicas, replicasErr = credentials.GetReplicas(leaf)
-	return errors.Join(nodeErr, replicasErr)
+	k.addedOwnerCount, addedErr = credentials.GetAddedOwnerCount(leaf)
+	return errors.Join(nodeErr, replicasErr, addedErr)
+}
+
+// checkGroupSize allows a certificate from before the last owners were added, because a larger group only needs more votes.
+func (k *nodeKey) checkGroupSize(a *certificate.Acceptance) error {
+	if k.replicas == 0 || k.replicas <= a.Replicas && k.replicas-k.addedOwnerCount == a.Replicas-a.AddedOwnerCount {
+		return nil
+	}
+	return fmt.Errorf("replicas is %d, but the certificate states %d; of those, %d and %d are added owners", a.Replicas, k.replicas, a.AddedOwnerCount, k.addedOwnerCount)
 }
 
 func (k *nodeKey) verifyBatch(batch signedBatch) error {

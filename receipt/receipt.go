@@ -10,6 +10,7 @@
 package receipt
 
 import (
+	"cmp"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/attestation"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
+	"github.com/wilhaven/qcmesh/internal/signature"
 )
 
 // minUncertifiedVotes is the majority of the first release's group of five. Fewer nodes must
@@ -78,7 +80,8 @@ func LoadChecker(caPath string) (*Checker, error) {
 
 // Check returns nil if every vote of r is authentic, and the votes are from a majority of one group
 // of this mesh, answer one request, do not fence one another, and precede the known removals of their keys.
-// It then vouches that those nodes signed all fields of r; see docs/receipts.md for what that proves.
+// It then vouches that those nodes signed all fields of r and, from version 2 on, that r.Signers signed
+// the key and digest; see docs/receipts.md for what that proves.
 func (c *Checker) Check(r *certificate.Receipt) error {
 	switch {
 	case r == nil || len(r.Votes) == 0:
@@ -90,7 +93,7 @@ func (c *Checker) Check(r *certificate.Receipt) error {
 	case c.Replicas != 0 && r.Replicas != c.Replicas:
 		return fmt.Errorf("replicas is %d, expected %d", r.Replicas, c.Replicas)
 	}
-	isSizeConfirmed, keys := c.Replicas != 0, make([]*nodeKey, len(r.Votes))
+	isSizeCertified, keys := false, make([]*nodeKey, len(r.Votes))
 	for index := range r.Votes {
 		key, err := c.verifyVote(&r.Acceptance, &r.Votes[index])
 		if err != nil {
@@ -100,18 +103,31 @@ func (c *Checker) Check(r *certificate.Receipt) error {
 		if key.hasExternalCA && !c.hasGenesisHash() {
 			return fmt.Errorf("vote of %s: %w", key.node, ErrUnknownMesh)
 		}
-		isSizeConfirmed = isSizeConfirmed || key.replicas != 0
+		isSizeCertified = isSizeCertified || key.replicas != 0
 	}
-	if err := checkMajority(r); err != nil {
+	if err := cmp.Or(checkMajority(r), verifyStatements(&r.Acceptance)); err != nil {
 		return err
 	}
-	if !isSizeConfirmed && len(r.Votes) < minUncertifiedVotes {
+	if !isSizeCertified && r.AddedOwnerCount > 0 {
+		return fmt.Errorf("addedOwnerCount is %d, but no node certificate in the receipt states the group size", r.AddedOwnerCount)
+	}
+	if !isSizeCertified && c.Replicas == 0 && len(r.Votes) < minUncertifiedVotes {
 		return fmt.Errorf("%w, and %d votes cannot prove that it is %d", ErrUnknownReplicas, len(r.Votes), r.Replicas)
 	}
 	return c.checkRemovals(r.Votes, keys)
 }
 
 func (c *Checker) hasGenesisHash() bool { return c.GenesisHash != [32]byte{} }
+
+func verifyStatements(a *certificate.Acceptance) error {
+	statement := certificate.AppendSignedBytes(nil, a.Mesh, a.Key, a.HeadDigest)
+	for index := range a.Signatures {
+		if !signature.Verify((*[32]byte)(&a.Signers[index]), statement, &a.Signatures[index]) {
+			return fmt.Errorf("signatures[%d] is not the signature of %s on this key and digest", index, a.Signers[index])
+		}
+	}
+	return nil
+}
 
 func checkMajority(r *certificate.Receipt) error {
 	for index := range r.Votes {
@@ -120,7 +136,7 @@ func checkMajority(r *certificate.Receipt) error {
 			if index != otherIndex && vote.Node == other.Node {
 				return fmt.Errorf("%s has two votes", topology.NodeID(vote.Node))
 			}
-			if err := attestation.CheckPair(r.Replicas, vote, other); err != nil {
+			if err := attestation.CheckPair(&r.Acceptance, vote, other); err != nil {
 				return err
 			}
 		}
@@ -159,8 +175,6 @@ func (c *Checker) verifyVote(acceptance *certificate.Acceptance, vote *certifica
 		return nil, fmt.Errorf("genesisHash is %x, but the certificate is for %s", acceptance.GenesisHash[:], key.meshURI)
 	case c.hasGenesisHash() && acceptance.GenesisHash != c.GenesisHash:
 		return nil, fmt.Errorf("the receipt is from another mesh: genesisHash is %x, expected %x", acceptance.GenesisHash[:], c.GenesisHash[:])
-	case key.replicas != 0 && key.replicas != acceptance.Replicas:
-		return nil, fmt.Errorf("replicas is %d, but the certificate states %d", acceptance.Replicas, key.replicas)
 	}
-	return key, key.verifyBatch(signedBatch{root, vote.LeafCount, vote.Signature})
+	return key, cmp.Or(key.checkGroupSize(acceptance), key.verifyBatch(signedBatch{root, vote.LeafCount, vote.Signature}))
 }

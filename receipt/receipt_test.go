@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/attestation"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
@@ -15,7 +16,13 @@ import (
 	"github.com/wilhaven/qcmesh/receipt"
 )
 
-// Every signature in these receipts is authentic.
+// ruleCase is a receipt whose votes are all authentic.
+type ruleCase struct {
+	name          string
+	draft         *draft
+	expectedError string
+}
+
 func TestBothImplementationsApplyTheMajorityRules(t *testing.T) {
 	legacyCA, firstPath := newCA(t)
 	rotatedCA, secondPath := newCA(t)
@@ -32,11 +39,7 @@ func TestBothImplementationsApplyTheMajorityRules(t *testing.T) {
 		return changeMajority(func(d *draft) { d.bindings, d.Votes[0].Time = bindings, d.Votes[0].Time.Add(firstVoteDelay) })
 	}
 	connected, isolated := attestation.Binding{RequestID: 1}, attestation.Binding{RequestID: 1, IsIsolated: true}
-	cases := []struct {
-		name          string
-		draft         *draft
-		expectedError string
-	}{
+	cases := []ruleCase{
 		{"majority", newDraft(issuer, 5, 5, 7, 9), ""},
 		{"all owners", newDraft(issuer, 5, 0, 1, 2, 3, 4), ""},
 		{"certified group of one", newDraft(legacyCA.WithReplicas(1), 1, 3), ""},
@@ -77,6 +80,50 @@ func TestBothImplementationsApplyTheMajorityRules(t *testing.T) {
 		{"repeated signer", changeMajority(func(d *draft) { d.Signers[1] = d.Signers[0] }), "counted twice"},
 		{"line break in a name", changeMajority(func(d *draft) { d.Client = "client\nvalid" }), "client"},
 	}
+	checkRuleCases(t, caPath, cases)
+	for _, c := range cases {
+		c.draft.Signatures = nil
+	}
+	t.Run("version 1", func(t *testing.T) { checkRuleCases(t, caPath, cases) })
+}
+
+func TestBothImplementationsApplyTheRulesOfVersion2(t *testing.T) {
+	legacyCA, caPath := newCA(t)
+	fiveCA, sixCA, grownCA := legacyCA.WithReplicas(5), legacyCA.WithReplicas(6), legacyCA.WithReplicas(6)
+	grownCA.AddedOwnerCount = 1
+	const addedToGroup1 = 5*topology.AddedOwnerIDStride + 1
+	changeDraft := func(d *draft, change func(*draft)) *draft {
+		change(d)
+		return d
+	}
+	newGrownDraft := func(issuer *ca.CA, nodes ...topology.NodeID) *draft {
+		return changeDraft(newDraft(issuer, 6, nodes...), func(d *draft) { d.AddedOwnerCount = 1 })
+	}
+	changeMajority := func(change func(*draft)) *draft { return changeDraft(newDraft(sixCA, 6, 0, 1, 2, 3), change) }
+	checkRuleCases(t, caPath, []ruleCase{
+		{"grown group", newGrownDraft(grownCA, 5, 6, 9, addedToGroup1), ""},
+		{"grown group without its added owner", newGrownDraft(grownCA, 5, 6, 7, 9), ""},
+		{"certificates from before the growth", changeDraft(newGrownDraft(fiveCA, 5, 6, 9, addedToGroup1), func(d *draft) { d.issuers[3] = grownCA }), ""},
+
+		{"three of a grown group", newGrownDraft(grownCA, 5, 6, 9), "has 3 votes, expected at least 4"},
+		{"a grown group claims its old size", newDraft(grownCA, 5, 5, 6, 9), "the certificate states 6"},
+		{"two grown groups claim to be one of six", newDraft(grownCA, 6, 8, 9, 10, 11), "0 and 1 are added owners"},
+		{"two groups of six claim to be a grown one", newGrownDraft(sixCA, 10, 11, 12, 13), "1 and 0 are added owners"},
+		{"uncertified growth", newGrownDraft(legacyCA, 10, 11, 12, 13), "no node certificate in the receipt states the group size"},
+		{"added owner of another group", newGrownDraft(grownCA, 5, 6, 9, addedToGroup1+1), "is in group 2"},
+		{"added owner at an initial slot", newGrownDraft(grownCA, 5, 6, 9, addedToGroup1-topology.AddedOwnerIDStride), "added owner at slot 4"},
+		{"added owner beyond the group", newGrownDraft(grownCA, 5, 6, 9, addedToGroup1+topology.AddedOwnerIDStride), "added owner at slot 6"},
+		{"fenced added owner", changeDraft(newGrownDraft(grownCA, 5, 6, 9, addedToGroup1), func(d *draft) { d.Votes[0].Owners[5].Incarnation++ }), "had fenced the vote of node-5000001"},
+		{"growth in version 1", changeDraft(newGrownDraft(grownCA, 5, 6, 7, 9), func(d *draft) { d.Signatures = nil }), "signatures has 0 elements"},
+		{"only added owners", changeMajority(func(d *draft) { d.AddedOwnerCount = 6 }), "addedOwnerCount is 6"},
+		{"owners vouch for a false signature", changeMajority(func(d *draft) { d.Signatures[1][0]++ }), "signatures[1] is not the signature"},
+		{"owners vouch for another digest", changeMajority(func(d *draft) { d.HeadDigest[0]++ }), "signatures[0] is not the signature"},
+		{"owners omit a signature", changeMajority(func(d *draft) { d.Signatures = d.Signatures[:1] }), "signatures has 1 elements"},
+	})
+}
+
+func checkRuleCases(t *testing.T, caPath string, cases []ruleCase) {
+	t.Helper()
 	checker := loadChecker(t, caPath)
 	var paths []string
 	for _, c := range cases {
@@ -123,7 +170,7 @@ func TestWrongFilesGiveErrorsThatNameTheCause(t *testing.T) {
 	require.ErrorContains(t, err, `"node-0" is not a CA's`)
 	for content, expectedError := range map[string]string{
 		"":                              "file is empty",
-		`{"version": 2, "proof": true}`: "version is 2",
+		`{"version": 3, "proof": true}`: "version is 3",
 		`{"verdict": "VERDICT_ACCEPT"}`: "the response has no receipt",
 		`{"version": 1, "mesh": "a"}`:   "genesisHash has 0 bytes",
 	} {

@@ -2,6 +2,7 @@ package receipt_test
 
 import (
 	"bytes"
+	"crypto/x509"
 	"fmt"
 	"slices"
 	"strings"
@@ -18,21 +19,37 @@ import (
 	"github.com/wilhaven/qcmesh/receipt"
 )
 
-const (
-	vectorPath   = "testdata/receipt.json"
-	vectorCAPath = "testdata/ca.pem"
-)
+// vectorDirectory has the receipt.json and the ca.pem of one format version.
+type vectorDirectory string
 
-func readVector(t testing.TB) *certificate.Receipt {
+var vectorDirectories = []vectorDirectory{"testdata", "testdata/version2"}
+
+func (d vectorDirectory) getPaths() (vectorPath, caPath string) {
+	return string(d) + "/receipt.json", string(d) + "/ca.pem"
+}
+
+func runOnVectors(t *testing.T, test func(t *testing.T, vectorPath, vectorCAPath string)) {
+	for index, directory := range vectorDirectories {
+		t.Run(fmt.Sprint("version ", index+1), func(t *testing.T) {
+			vectorPath, caPath := directory.getPaths()
+			meshtest.RequireEqual(t, "version", readVector(t, vectorPath).Version(), index+1)
+			test(t, vectorPath, caPath)
+		})
+	}
+}
+
+func readVector(t testing.TB, vectorPath string) *certificate.Receipt {
 	t.Helper()
 	vector, err := receipt.ReadFile(vectorPath)
 	meshtest.RequireNoError(t, err)
 	return vector
 }
 
-// The vector's node certificates have expired, and its CA's key no longer exists.
-func TestVectorIsValidAndMatchesTheDocumentedHashes(t *testing.T) {
-	vector := readVector(t)
+// The first vector's node certificates have expired, and neither CA's key exists any more.
+func TestVectorIsValidAndMatchesTheDocumentedHashes(t *testing.T) { runOnVectors(t, checkVectorHashes) }
+
+func checkVectorHashes(t *testing.T, vectorPath, vectorCAPath string) {
+	vector := readVector(t, vectorPath)
 	meshtest.RequireNoError(t, loadChecker(t, vectorCAPath).Check(vector))
 	content, err := receipt.Marshal(vector)
 	meshtest.RequireNoError(t, err)
@@ -44,7 +61,7 @@ func TestVectorIsValidAndMatchesTheDocumentedHashes(t *testing.T) {
 		leaf := attestation.HashLeaf(&vector.Acceptance, vote)
 		root, err := attestation.ComputeRoot(leaf, vote.LeafIndex, vote.LeafCount, vote.Path)
 		meshtest.RequireNoError(t, err)
-		if row := fmt.Appendf(nil, "| %d | `%x` | `%x` |", vote.Node, leaf, root); !bytes.Contains(guide, row) {
+		if row := fmt.Appendf(nil, "| %d | %d | `%x` | `%x` |", vector.Version(), vote.Node, leaf, root); !bytes.Contains(guide, row) {
 			t.Errorf("docs/receipts.md lacks the row %s", row)
 		}
 		expectedLine += fmt.Sprintf(" %x %x", leaf, root)
@@ -118,14 +135,16 @@ func visitChanges(message protoreflect.Message, prefix string, visit func(fieldP
 	}
 }
 
-func TestBothImplementationsRejectAChangeOfAnyField(t *testing.T) {
+func TestBothImplementationsRejectAChangeOfAnyField(t *testing.T) { runOnVectors(t, checkFieldChanges) }
+
+func checkFieldChanges(t *testing.T, vectorPath, vectorCAPath string) {
 	var message qcmeshv1.Receipt
 	meshtest.RequireNoError(t, protojson.Unmarshal(readFile(t, vectorPath), &message))
 	original, checker := proto.Clone(&message), loadChecker(t, vectorCAPath)
 	var fieldPaths, paths []string
 	visitChanges(message.ProtoReflect(), "", func(fieldPath string) {
 		// The checker's caches then hold the authentic certificates and signatures.
-		meshtest.RequireNoError(t, checker.Check(readVector(t)))
+		meshtest.RequireNoError(t, checker.Check(readVector(t, vectorPath)))
 		content := protojson.MarshalOptions{EmitDefaultValues: true}.Format(&message)
 		if checkContent(checker, []byte(content)) == nil {
 			t.Errorf("the receipt is valid after a change of %s", fieldPath)
@@ -143,14 +162,23 @@ func TestBothImplementationsRejectAChangeOfAnyField(t *testing.T) {
 
 // FuzzCheck requires that no input panics, and that a valid one proves what the vector does.
 func FuzzCheck(f *testing.F) {
-	vector, checker, content := readVector(f), loadChecker(f, vectorCAPath), readFile(f, vectorPath)
-	var message qcmeshv1.Receipt
-	meshtest.RequireNoError(f, protojson.Unmarshal(content, &message))
-	binary, err := proto.Marshal(&message)
-	meshtest.RequireNoError(f, err)
-	f.Add(content)
-	f.Add(binary)
-	f.Add(fmt.Appendf(nil, `{"verdict": "VERDICT_ACCEPT", "receipt": %s}`, content))
+	var vectors []*certificate.Receipt
+	var authorities []byte
+	for _, directory := range vectorDirectories {
+		vectorPath, caPath := directory.getPaths()
+		vectors, authorities = append(vectors, readVector(f, vectorPath)), append(authorities, readFile(f, caPath)...)
+		var message qcmeshv1.Receipt
+		content := readFile(f, vectorPath)
+		meshtest.RequireNoError(f, protojson.Unmarshal(content, &message))
+		binary, err := proto.Marshal(&message)
+		meshtest.RequireNoError(f, err)
+		f.Add(content)
+		f.Add(binary)
+		f.Add(fmt.Appendf(nil, `{"verdict": "VERDICT_ACCEPT", "receipt": %s}`, content))
+	}
+	pool := x509.NewCertPool()
+	pool.AppendCertsFromPEM(authorities)
+	checker := receipt.NewChecker(pool)
 	f.Fuzz(func(t *testing.T, input []byte) {
 		parsed, err := receipt.Unmarshal(input)
 		if decoded := new(qcmeshv1.Receipt); err != nil && proto.Unmarshal(input, decoded) == nil {
@@ -159,6 +187,7 @@ func FuzzCheck(f *testing.F) {
 		if err != nil || checker.Check(parsed) != nil {
 			return
 		}
+		vector := vectors[parsed.Version()-1]
 		meshtest.RequireEqual(t, "acceptance", parsed.Acceptance, vector.Acceptance)
 		meshtest.RequireEqual(t, "vote count", len(parsed.Votes), len(vector.Votes))
 		for _, vote := range parsed.Votes {
@@ -169,7 +198,8 @@ func FuzzCheck(f *testing.F) {
 }
 
 func BenchmarkCheck(b *testing.B) {
-	vector, caPath := readVector(b), vectorCAPath
+	vectorPath, caPath := vectorDirectories[1].getPaths()
+	vector := readVector(b, vectorPath)
 	for b.Loop() {
 		meshtest.RequireNoError(b, loadChecker(b, caPath).Check(vector))
 	}

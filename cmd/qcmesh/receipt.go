@@ -1,9 +1,12 @@
 package main
 
 import (
+	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -12,7 +15,9 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/outputfile"
+	"github.com/wilhaven/qcmesh/internal/base/textfile"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/registryexport"
 	"github.com/wilhaven/qcmesh/receipt"
 )
 
@@ -52,6 +57,7 @@ type receiptCheck struct {
 	Valid      bool              `json:"valid"`
 	Message    string            `json:"message"`
 	Acceptance *provenAcceptance `json:"acceptance,omitempty"`
+	receipt    *certificate.Receipt
 }
 
 type provenAcceptance struct {
@@ -68,6 +74,10 @@ type provenAcceptance struct {
 	LastVoteTime time.Time `json:"lastVoteTime"`
 	Replicas     int       `json:"replicas"`
 	Owners       []string  `json:"owners"`
+	Version      int       `json:"version"`
+	// PayloadChecked and Approval are set only with --payload and --registry.
+	PayloadChecked bool                     `json:"payloadChecked"`
+	Approval       *registryexport.Approval `json:"approval,omitempty"`
 }
 
 func newReceiptCommand(global *globalOptions) *cobra.Command {
@@ -85,8 +95,13 @@ func newReceiptVerifyCommand(global *globalOptions) *cobra.Command {
 	meshName := command.Flags().String("mesh", "", "also require this mesh name")
 	replicas := command.Flags().Uint8("replicas", 0, "also require this group size (default: as the node certificates state)")
 	genesisHash := command.Flags().BytesHex("genesis-hash", nil, "the mesh's genesis `hash`, in hexadecimal (default: from the CA file, or the cert.pem beside it)")
+	payloadPath := command.Flags().String("payload", "", "also require that the head digest is the SHA-256 of this `file`")
+	registryPath := command.Flags().String("registry", "", "also recompute the membership and the weight from this `file` of \"qcmesh registry export\"")
 	requireFlags(command, "ca")
 	command.RunE = func(_ *cobra.Command, paths []string) error {
+		if err := checkSingleStandardInput(append([]string{*payloadPath, *registryPath}, paths...)...); err != nil {
+			return err
+		}
 		checker, err := receipt.LoadChecker(*caPath)
 		if err != nil {
 			return err
@@ -102,11 +117,21 @@ func newReceiptVerifyCommand(global *globalOptions) *cobra.Command {
 				return err
 			}
 		}
-		checks, areAllValid := make([]receiptCheck, len(paths)), true
+		checks := make([]*receiptCheck, len(paths))
 		for index, path := range paths {
 			checks[index] = checkReceiptFile(checker, path)
-			areAllValid = areAllValid && checks[index].Valid
 		}
+		if command.Flags().Changed("payload") {
+			if err := checkPayload(*payloadPath, selectValid(checks)); err != nil {
+				return fmt.Errorf("--payload: %w", err)
+			}
+		}
+		if command.Flags().Changed("registry") {
+			if err := checkApprovals(command.Context(), *registryPath, selectValid(checks)); err != nil {
+				return fmt.Errorf("--registry: %w", err)
+			}
+		}
+		areAllValid := len(selectValid(checks)) == len(checks)
 		return global.printAnswer(areAllValid, exitNegative, map[string]any{"valid": areAllValid, "receipts": checks}, func(w io.Writer) {
 			for _, check := range checks {
 				printReceiptCheck(w, check)
@@ -116,11 +141,64 @@ func newReceiptVerifyCommand(global *globalOptions) *cobra.Command {
 	return command
 }
 
+func selectValid(checks []*receiptCheck) []*receiptCheck {
+	return slices.DeleteFunc(slices.Clone(checks), func(check *receiptCheck) bool { return !check.Valid })
+}
+
+func newInvalidCheck(path string, err error) *receiptCheck {
+	return &receiptCheck{File: path, Message: "INVALID: " + err.Error()}
+}
+
+// checkPayload takes a pipe without a size, unlike hashPayload, because a truncated payload only fails the check.
+func checkPayload(path string, checks []*receiptCheck) error {
+	payload, err := textfile.Open(path)
+	if err != nil {
+		return err
+	}
+	defer payload.Close()
+	hash := sha256.New()
+	size, err := io.Copy(hash, payload)
+	if err != nil {
+		return err
+	}
+	digest := certificate.Digest(hash.Sum(nil))
+	for _, check := range checks {
+		check.Acceptance.PayloadChecked = true
+		if check.receipt.HeadDigest != digest {
+			*check = *newInvalidCheck(check.File, fmt.Errorf("headDigest is %s, but the %d bytes of %s have the SHA-256 %s; a byte order mark and line endings count too",
+				check.receipt.HeadDigest, size, path, digest))
+		}
+	}
+	return nil
+}
+
+func checkApprovals(ctx context.Context, registryPath string, checks []*receiptCheck) error {
+	receipts := make([]*certificate.Receipt, len(checks))
+	for index, check := range checks {
+		receipts[index] = check.receipt
+	}
+	results, err := registryexport.Replayer{ReportProgress: printProgress}.CheckReceipts(ctx, registryPath, receipts)
+	for index, result := range results {
+		checks[index].Acceptance.Approval = result.Approval
+		if result.Err != nil {
+			*checks[index] = *newInvalidCheck(checks[index].File, result.Err)
+		}
+	}
+	return err
+}
+
+func checkGenesisHashLength(typed []byte) error {
+	if len(typed) != sha256.Size {
+		return fmt.Errorf("--genesis-hash has %d bytes, expected %d", len(typed), sha256.Size)
+	}
+	return nil
+}
+
 // setGenesisHash fails if typed contradicts the hash that checker got from caPath.
 func setGenesisHash(checker *receipt.Checker, typed []byte, caPath string) error {
 	loaded := checker.GenesisHash
-	if len(typed) != len(loaded) {
-		return fmt.Errorf("--genesis-hash has %d bytes, expected %d", len(typed), len(loaded))
+	if err := checkGenesisHashLength(typed); err != nil {
+		return err
 	}
 	checker.GenesisHash = [32]byte(typed)
 	if loaded != [32]byte{} && loaded != checker.GenesisHash {
@@ -129,7 +207,7 @@ func setGenesisHash(checker *receipt.Checker, typed []byte, caPath string) error
 	return nil
 }
 
-func checkReceiptFile(checker *receipt.Checker, path string) receiptCheck {
+func checkReceiptFile(checker *receipt.Checker, path string) *receiptCheck {
 	r, err := receipt.ReadFile(path)
 	if err == nil {
 		err = checker.Check(r)
@@ -141,11 +219,11 @@ func checkReceiptFile(checker *receipt.Checker, path string) receiptCheck {
 		err = fmt.Errorf("%w; pass the ca.pem inside a client's or the admin directory, or --genesis-hash", err)
 	}
 	if err != nil {
-		return receiptCheck{File: path, Message: "INVALID: " + err.Error()}
+		return newInvalidCheck(path, err)
 	}
 	proven := &provenAcceptance{
 		Mesh: r.Mesh, GenesisHash: formatBase64(r.GenesisHash[:]), Committee: r.Committee, Epoch: r.Epoch, Round: r.Round,
-		HeadDigest: r.HeadDigest.String(), Threshold: r.Threshold, Client: r.Client, Replicas: r.Replicas,
+		HeadDigest: r.HeadDigest.String(), Threshold: r.Threshold, Client: r.Client, Replicas: r.Replicas, Version: r.Version(),
 	}
 	proven.Time, proven.LastVoteTime = r.Times()
 	for _, signer := range r.Signers {
@@ -158,10 +236,10 @@ func checkReceiptFile(checker *receipt.Checker, path string) receiptCheck {
 		}
 		proven.Owners = append(proven.Owners, owner)
 	}
-	return receiptCheck{path, true, fmt.Sprintf("valid: mesh %q accepted %s", r.Mesh, r.Key), proven}
+	return &receiptCheck{path, true, fmt.Sprintf("valid: mesh %q accepted %s", r.Mesh, r.Key), proven, r}
 }
 
-func printReceiptCheck(w io.Writer, check receiptCheck) {
+func printReceiptCheck(w io.Writer, check *receiptCheck) {
 	fmt.Fprintf(w, "%s: %s\n", escapeControlCharacters(check.File), escapeControlCharacters(check.Message))
 	a := check.Acceptance
 	if a == nil {
@@ -172,8 +250,40 @@ func printReceiptCheck(w io.Writer, check receiptCheck) {
 	fmt.Fprintf(w, "  Requested by\t%s\n", a.Client)
 	fmt.Fprintf(w, "  Saved by\t%d of %d owners: %s\n", len(a.Owners), a.Replicas, strings.Join(a.Owners, ", "))
 	fmt.Fprintf(w, "  Counted signers\t%d, threshold %d\n", len(a.Signers), a.Threshold)
-	for _, signer := range a.Signers {
-		fmt.Fprintf(w, "  \t%s\n", signer)
+	var recomputed []string
+	if a.Version > 1 {
+		recomputed = append(recomputed, "the signers' signatures")
+	}
+	if a.PayloadChecked {
+		recomputed = append(recomputed, "the payload's digest")
+	}
+	if a.Approval != nil {
+		printApproval(w, a.Approval, a.Threshold)
+		recomputed = append(recomputed, "the membership", "the weight")
+	} else {
+		for _, signer := range a.Signers {
+			fmt.Fprintf(w, "  \t%s\n", signer)
+		}
+	}
+	if len(recomputed) > 0 {
+		fmt.Fprintf(w, "  Also verified\t%s\n", strings.Join(recomputed, ", "))
+	}
+}
+
+func printApproval(w io.Writer, approval *registryexport.Approval, threshold int) {
+	for _, signer := range approval.Signers {
+		status := ""
+		if signer.CurrentStatus != certificate.SignerStatusCounted.String() {
+			status = " (now " + signer.CurrentStatus + ")"
+		}
+		fmt.Fprintf(w, "  \t%s %s%s\n", formatBase64(signer.PublicKey), signer.ID, status)
+	}
+	if approval.CurrentWeight < len(approval.Signers) {
+		fmt.Fprintf(w, "  Weight now\t%d, threshold %d: later facts in the registry have lowered it\n", approval.CurrentWeight, threshold)
+	}
+	fmt.Fprintf(w, "  Committee\t%d of %d; changes up to this epoch: %d; replaced quorums: %d\n", threshold, approval.MemberCount, approval.ChangeCount, approval.ReplacementCount)
+	for _, change := range approval.Changes {
+		fmt.Fprintf(w, "  \t%s\n", change)
 	}
 }
 

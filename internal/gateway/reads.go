@@ -93,6 +93,10 @@ func (r *reader) GetRecord(ctx context.Context, request *qcmeshv1.GetRecordReque
 	return callAny(ctx, r, verifierClient.GetRecord, request)
 }
 
+func (r *reader) ExportRegistry(ctx context.Context, request *qcmeshv1.ExportRegistryRequest) (*qcmeshv1.ExportRegistryResponse, error) {
+	return callAny(ctx, r, verifierClient.ExportRegistry, request)
+}
+
 // GetTopology asks the most current of several verifiers. It is no majority read, so one that is cut off answers too.
 func (r *reader) GetTopology(ctx context.Context, request *qcmeshv1.GetTopologyRequest) (*qcmeshv1.GetTopologyResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)

@@ -16,6 +16,7 @@ var auditorProcedures = []string{
 	qcmeshv1connect.VerifierServiceWatchEvidenceProcedure,
 	qcmeshv1connect.VerifierServiceGetRecordProcedure,
 	qcmeshv1connect.VerifierServiceGetTopologyProcedure,
+	qcmeshv1connect.VerifierServiceExportRegistryProcedure,
 	qcmeshv1connect.VerifierServiceGetStatusProcedure,
 	qcmeshv1connect.AdminServiceReadRegistryLogProcedure,
 	qcmeshv1connect.AdminServiceReadRegistrySnapshotProcedure,

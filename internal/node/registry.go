@@ -12,22 +12,38 @@ import (
 )
 
 func (s *server) ReadRegistryLog(ctx context.Context, request *qcmeshv1.ReadRegistryLogRequest) (*qcmeshv1.ReadRegistryLogResponse, error) {
+	if request.Local {
+		return s.readLogPage(ctx, request.StartIndex, func(_ *registrylog.Log, done func(error)) { done(nil) })
+	}
+	return s.readLogPage(ctx, request.StartIndex, (*registrylog.Log).Sync)
+}
+
+// ExportRegistry fails during a restore of the registry group, because a log without that restore's entry looks like a fork.
+func (s *server) ExportRegistry(ctx context.Context, request *qcmeshv1.ExportRegistryRequest) (*qcmeshv1.ExportRegistryResponse, error) {
+	page, err := s.readLogPage(ctx, request.StartIndex, (*registrylog.Log).SyncEvidence)
+	if err != nil {
+		return nil, err
+	}
+	genesis := &s.config.Genesis
+	return &qcmeshv1.ExportRegistryResponse{Entries: page.Entries, Checkpoint: page.Checkpoint, Genesis: &qcmeshv1.Genesis{
+		Mesh: genesis.Anchor.Mesh, AuthorityPublicKey: genesis.Anchor.PublicKey[:], RecoveryPublicKey: genesis.Anchor.RecoveryKey[:],
+		Replicas: uint32(genesis.Replicas), GroupCount: uint32(genesis.GroupCount),
+	}}, nil
+}
+
+// readLogPage returns the entries from startIndex on, once syncLog has succeeded.
+func (s *server) readLogPage(ctx context.Context, startIndex uint64, syncLog func(*registrylog.Log, func(error))) (*qcmeshv1.ReadRegistryLogResponse, error) {
 	return callLoop(ctx, s, func(v *protocol.Verifier, done func(*qcmeshv1.ReadRegistryLogResponse, error)) {
-		respond := func(err error) {
+		syncLog(v.Log, func(err error) {
 			if err != nil {
 				done(nil, err)
 				return
 			}
 			checkpoint, isUnchecked := convertCheckpoint(v.Registry.Checkpoint()), v.Log.IsUnchecked()
-			v.Log.ReadEntries(request.StartIndex, logPageBytes, func(entries [][]byte, err error) {
+			v.Log.ReadEntries(startIndex, logPageBytes, func(entries [][]byte, err error) {
 				done(&qcmeshv1.ReadRegistryLogResponse{Entries: entries, Checkpoint: checkpoint, LogUnchecked: isUnchecked}, err)
 			})
-		}
-		if request.Local {
-			respond(nil)
-		} else {
-			v.Log.Sync(respond)
-		}
+		})
 	})
 }
 

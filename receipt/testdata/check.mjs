@@ -23,12 +23,18 @@ function decode32Bytes(text) {
   return value;
 }
 
+const importEd25519Key = (text) => createPublicKey({ format: "jwk", key: { kty: "OKP", crv: "Ed25519", x: decode32Bytes(text).toString("base64url") } });
+
+const encodeKeyAndDigest = (receipt) =>
+  Buffer.concat([encodeName(receipt.committee), encodeInteger(8, receipt.epoch), encodeInteger(8, receipt.round), decode32Bytes(receipt.headDigest)]);
+
 function hashLeaf(receipt, vote) {
   return hashParts(
-    Buffer.of(0), Buffer.from("qcmesh/receipt-vote/v1\n"),
+    Buffer.of(0), Buffer.from(`qcmesh/receipt-vote/v${receipt.version}\n`),
     encodeName(receipt.mesh), decode32Bytes(receipt.genesisHash), encodeInteger(1, receipt.replicas),
-    encodeName(receipt.committee), encodeInteger(8, receipt.epoch), encodeInteger(8, receipt.round), decode32Bytes(receipt.headDigest),
+    receipt.version === 1 ? Buffer.of() : encodeInteger(1, receipt.addedOwnerCount), encodeKeyAndDigest(receipt),
     encodeInteger(1, receipt.threshold), encodeInteger(1, receipt.signers.length), ...receipt.signers.map(decode32Bytes),
+    ...receipt.signatures.map((signature) => Buffer.from(signature, "base64")),
     encodeName(receipt.client), encodeInteger(4, vote.node), encodeInteger(8, vote.unixTimeUs),
     encodeInteger(8, vote.registrySize), decode32Bytes(vote.registryHead),
     ...vote.owners.flatMap((owner) => [encodeInteger(8, owner.incarnation), encodeInteger(8, owner.minKeyGeneration)]),
@@ -73,8 +79,10 @@ function checkVote(authorities, receipt, vote) {
   }
   const subject = Object.fromEntries(certificate.subject.split("\n").map((line) => line.split("=")));
   assert.deepEqual([subject.OU, subject.CN, subject.serialNumber ?? "0"], ["node", `node-${vote.node}`, vote.keyGeneration]);
-  const statedReplicas = alternativeNames?.match(/URI:(?:urn:qcmesh:replicas:|qcmesh:\/\/[^/]+\/replicas\/)(\d+)/)?.[1];
-  assert(statedReplicas === undefined || Number(statedReplicas) === receipt.replicas, "the certificate states another group size");
+  const findCount = (name) => Number(alternativeNames?.match(`URI:(?:urn:qcmesh:${name}:|qcmesh://[^/]+/${name}/)(\\d+)`)?.[1] ?? 0);
+  const statedReplicas = findCount("replicas");
+  const hasInitialSize = statedReplicas - findCount("added-owners") === receipt.replicas - receipt.addedOwnerCount;
+  assert(statedReplicas === 0 || (hasInitialSize && statedReplicas <= receipt.replicas), "the certificate states another group size");
 
   assert.equal(vote.owners.length, receipt.replicas);
   assert(vote.leafIndex < vote.leafCount && vote.leafCount <= 256, "leafIndex or leafCount is out of range");
@@ -83,25 +91,42 @@ function checkVote(authorities, receipt, vote) {
   const message = Buffer.concat([Buffer.from("qcmesh/receipt-root/v1\n"), encodeInteger(2, vote.leafCount), root]);
   const keyMessage = Buffer.concat([Buffer.from("qcmesh/receipt-key/v1\n"), decode32Bytes(vote.signingKey)]);
   assert(verify("sha256", keyMessage, certificate.publicKey, Buffer.from(vote.keySignature, "base64")), "keySignature is false");
-  const signingKey = createPublicKey({ format: "jwk", key: { kty: "OKP", crv: "Ed25519", x: decode32Bytes(vote.signingKey).toString("base64url") } });
-  assert(verify(null, message, signingKey, Buffer.from(vote.signature, "base64")), "signature is false");
-  return { leaf, root, statesReplicas: statedReplicas !== undefined };
+  assert(verify(null, message, importEd25519Key(vote.signingKey), Buffer.from(vote.signature, "base64")), "signature is false");
+  return { leaf, root, statesReplicas: statedReplicas !== 0 };
+}
+
+function locateOwner({ replicas, addedOwnerCount }, { node }) {
+  const initialSize = replicas - addedOwnerCount;
+  if (node < 1e6) return { group: Math.floor(node / initialSize), slot: node % initialSize };
+  const slot = Math.floor(node / 1e6);
+  assert(slot >= initialSize && slot < replicas, "the group has no such added owner");
+  return { group: node % 1e6, slot };
+}
+
+// OpenSSL rejects some signatures that ZIP-215 accepts. Only their signer can make one, and only on purpose.
+function checkStatements(receipt) {
+  const statement = Buffer.concat([Buffer.from("qcmesh/statement/v1\n"), encodeName(receipt.mesh), encodeKeyAndDigest(receipt)]);
+  receipt.signatures.forEach((signature, index) =>
+    assert(verify(null, statement, importEd25519Key(receipt.signers[index]), Buffer.from(signature, "base64")), "a signer's signature is false"));
 }
 
 function checkReceipt(authorities, receipt) {
-  const { replicas, signers, threshold, votes } = receipt;
-  assert.equal(receipt.version, 1);
+  const { version, replicas, addedOwnerCount, signers, signatures, threshold, votes } = receipt;
+  assert(version === 2 || (version === 1 && addedOwnerCount === 0), "version is out of range");
+  assert.equal(signatures.length, version === 1 ? 0 : signers.length);
+  assert(addedOwnerCount < replicas, "addedOwnerCount is out of range");
   assert(replicas >= 1 && replicas <= 9, "replicas is out of range");
   assert(threshold >= 1 && threshold <= signers.length && signers.length <= 32, "threshold or signers is out of range");
   assert.equal(new Set(signers).size, signers.length, "a signer is counted twice");
+  checkStatements(receipt);
   const checked = votes.map((vote) => checkVote(authorities, receipt, vote));
   assert.equal(new Set(votes.map((vote) => vote.node)).size, votes.length, "a node has two votes");
   assert(2 * votes.length > replicas, "the votes are no majority");
-  assert(votes.length >= 3 || checked.some((vote) => vote.statesReplicas), "the group size is not confirmed");
+  assert((votes.length >= 3 && addedOwnerCount === 0) || checked.some((vote) => vote.statesReplicas), "the group size is not confirmed");
   for (const vote of votes) {
     for (const other of votes) {
-      const slot = other.node % replicas;
-      assert.equal(vote.node - (vote.node % replicas), other.node - slot, "the votes are from two groups");
+      const { group, slot } = locateOwner(receipt, other);
+      assert.equal(locateOwner(receipt, vote).group, group, "the votes are from two groups");
       assert(vote.registrySize !== other.registrySize || vote.registryHead === other.registryHead, "the registry logs differ");
       assert(BigInt(vote.owners[slot].incarnation) <= BigInt(other.owners[slot].incarnation), "a vote is fenced");
       assert(BigInt(vote.owners[slot].minKeyGeneration) <= BigInt(other.keyGeneration), "a key is revoked");
@@ -118,7 +143,7 @@ const authorities = readFileSync(caPath, "utf8").match(/-----BEGIN[^]+?-----END 
 const expectedGenesisHash = findGenesisHash(readFileSync(caPath, "utf8"));
 for (const path of receiptPaths) {
   try {
-    console.log("valid", ...checkReceipt(authorities, JSON.parse(readFileSync(path, "utf8"))));
+    console.log("valid", ...checkReceipt(authorities, { signatures: [], addedOwnerCount: 0, ...JSON.parse(readFileSync(path, "utf8")) }));
   } catch (error) {
     console.log("invalid", error.message.split("\n")[0]);
   }

@@ -48,7 +48,7 @@ func checkReceipt(mesh *meshtest.Mesh, result *certificate.Result, signed *certi
 		return fmt.Errorf("%s (%s): %w", result.Verdict, result.Reason, err)
 	}
 	earliest, _ := r.Times()
-	if r.Key != signed.Key || r.HeadDigest != signed.HeadDigest || len(r.Signers) != len(signed.Signatures) ||
+	if r.Key != signed.Key || r.HeadDigest != signed.HeadDigest || len(r.Signers) != len(signed.Signatures) || len(r.Signatures) != len(r.Signers) ||
 		r.Mesh != meshdirectory.DefaultMesh || r.Client != "client" || time.Since(earliest).Abs() > meshtest.Timeout {
 		return fmt.Errorf("receipt is %+v at %v, expected one of identity client for %+v", r.Acceptance, earliest, signed)
 	}

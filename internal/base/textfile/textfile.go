@@ -35,9 +35,14 @@ func Read(path string) ([]byte, error) {
 	return Decode(path, file)
 }
 
+// NewReader converts source as Read does, for a file of any size.
+func NewReader(source io.Reader) io.Reader {
+	return transform.NewReader(source, unicode.BOMOverride(transform.Nop))
+}
+
 // Decode is Read for the bytes of source. Errors refer to it as name.
 func Decode(name string, source io.Reader) ([]byte, error) {
-	content, err := io.ReadAll(io.LimitReader(transform.NewReader(source, unicode.BOMOverride(transform.Nop)), maxBytes+1))
+	content, err := io.ReadAll(io.LimitReader(NewReader(source), maxBytes+1))
 	if len(content) > maxBytes {
 		return nil, fmt.Errorf("%s: size exceeds the limit of %d MiB", name, maxBytes>>20)
 	}

@@ -21,7 +21,7 @@ type Hash = [sha256.Size]byte
 
 // HashLeaf returns the node of vote. Both values must pass Validate.
 func HashLeaf(a *certificate.Acceptance, vote *certificate.ReceiptVote) Hash {
-	const typicalLeafBytes = 1024 // a buffer of constant size stays on the stack
+	const typicalLeafBytes = 1536 // a buffer of constant size stays on the stack
 	return sha256.Sum256(appendLeaf(append(make([]byte, 0, typicalLeafBytes), leafPrefix), a, vote))
 }
 

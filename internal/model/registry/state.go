@@ -98,6 +98,16 @@ func (s *State) Append(encoded []byte) error {
 // AppendWithVerifiedProofs is Append without a second check of known proofs.
 // isVerified may be true only for a proof that has passed VerifyForMesh.
 func (s *State) AppendWithVerifiedProofs(encoded []byte, isVerified func(*certificate.Evidence) bool) error {
+	return s.appendEntry(encoded, isVerified, func(*Update, error) {})
+}
+
+// AppendAndReport is Append that calls report for each update, with its error or else with
+// those of its facts, other than lineage, that were not stored yet.
+func (s *State) AppendAndReport(encoded []byte, report func(facts *Update, err error)) error {
+	return s.appendEntry(encoded, func(*certificate.Evidence) bool { return false }, report)
+}
+
+func (s *State) appendEntry(encoded []byte, isVerified func(*certificate.Evidence) bool, report func(*Update, error)) error {
 	var entry Entry
 	if err := codec.Decode(encoded, &entry); err != nil {
 		return fmt.Errorf("registry log entry %d: %w", s.Size(), err)
@@ -107,7 +117,8 @@ func (s *State) AppendWithVerifiedProofs(encoded []byte, isVerified func(*certif
 	// Markers come first, so that none can complete a barrier of its own entry.
 	s.applyMarkers(entry.Markers)
 	for _, signed := range entry.Updates {
-		err := s.applyUpdate(signed)
+		facts, err := s.applyUpdate(signed)
+		report(facts, err)
 		if errors.Is(err, authority.ErrSuperseded) || errors.Is(err, authority.ErrConflict) {
 			continue // Commands copy listed updates to the journal, and a restore would sign this one anew.
 		}
@@ -126,18 +137,21 @@ func (s *State) AppendWithVerifiedProofs(encoded []byte, isVerified func(*certif
 	return nil
 }
 
-func (s *State) applyUpdate(signed authority.Signed) error {
+func (s *State) applyUpdate(signed authority.Signed) (facts *Update, err error) {
 	var update Update
 	chain, err := s.genesis.Anchor.OpenCurrent(s.authorityChain, signed, &update)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	s.authorityChain = chain
 	change, err := s.prepareChange(&update)
-	if err == nil && change.status == UpdateNew {
+	if err != nil {
+		return nil, err
+	}
+	if change.status == UpdateNew {
 		s.applyChange(change)
 	}
-	return err
+	return &change.facts, nil
 }
 
 // GetAuthorityChain returns the chain that the next update must extend.

@@ -16,6 +16,10 @@ import (
 // MaxReplicas is the largest supported group size.
 const MaxReplicas = 9
 
+// AddedOwnerIDStride reserves the IDs of owners that extend an existing group: the one at slot s of
+// group g is s * AddedOwnerIDStride + g. All other IDs are lower. Receipts depend on this rule.
+const AddedOwnerIDStride = 1_000_000
+
 // NodeID identifies a verifier. Consecutive IDs form a group.
 type NodeID uint32
 

@@ -48,6 +48,8 @@ func (w *jsonWriter) writeReceipt(receipt *qcmeshv1.Receipt) {
 	w.writeBytesArray(`,"signers":`, receipt.Signers)
 	w.writeString(`,"client":`, receipt.Client)
 	writeArray(w, `,"votes":`, receipt.Votes, w.writeVote)
+	w.writeBytesArray(`,"signatures":`, receipt.Signatures)
+	w.writeInteger(`,"addedOwnerCount":`, int64(receipt.AddedOwnerCount))
 	w.writeRaw("}")
 }
 

@@ -49,7 +49,7 @@ func (c *Caller) acquirePermit(ctx context.Context, waitTime time.Duration) Perm
 // identity has 512 units.
 func getReadUnits(path string) int {
 	switch {
-	case path == qcmeshv1connect.VerifierServiceGetTopologyProcedure:
+	case path == qcmeshv1connect.VerifierServiceGetTopologyProcedure, path == qcmeshv1connect.VerifierServiceExportRegistryProcedure:
 		return 128
 	case path == qcmeshv1connect.VerifierServiceListEvidenceProcedure, strings.HasPrefix(path, "/"+qcmeshv1connect.AdminServiceName):
 		return 16

@@ -40,7 +40,9 @@ var ErrExternal = errors.New("the mesh uses an external CA, so certificates need
 type Profile struct {
 	// Replicas is the group size that node certificates state, or 0 for none.
 	Replicas int
-	MeshURI  string
+	// AddedOwnerCount of those were added after the mesh's creation.
+	AddedOwnerCount int
+	MeshURI         string
 	// ExtraHosts are names, such as a load balancer's, for which every node's certificate is valid.
 	ExtraHosts []string
 }
@@ -171,6 +173,9 @@ func (ca *CA) buildTemplate(subject credentials.Identity, hosts []string) *x509.
 		hosts = slices.Concat(hosts, ca.ExtraHosts)
 		if ca.Replicas != 0 {
 			template.URIs = append(template.URIs, credentials.BuildURI(credentials.FormatReplicasURI(ca.Replicas), ""))
+		}
+		if ca.AddedOwnerCount != 0 {
+			template.URIs = append(template.URIs, credentials.BuildURI(credentials.FormatAddedOwnersURI(ca.AddedOwnerCount), ""))
 		}
 	}
 	for _, host := range hosts {

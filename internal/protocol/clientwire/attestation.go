@@ -41,9 +41,11 @@ func (m *Attestation) FillFromVote(signed *certificate.Certificate, layout topol
 	a := &m.Acceptance
 	a.Replicas, a.Key, a.HeadDigest, a.Threshold = layout.Replicas, signed.Key, signed.HeadDigest, vote.Threshold
 	a.Signers = make([]certificate.PublicKey, 0, len(signed.Signatures))
+	a.Signatures = make([]certificate.SignatureBytes, 0, len(signed.Signatures))
 	for position := range signed.Signatures {
 		if vote.Counted.Has(position) {
 			a.Signers = append(a.Signers, signed.Signatures[position].PublicKey)
+			a.Signatures = append(a.Signatures, signed.Signatures[position].Signature)
 		}
 	}
 	m.Vote.Node, m.Vote.RegistrySize, m.Vote.RegistryHead = uint32(node), vote.Checkpoint.Size, vote.Checkpoint.Head

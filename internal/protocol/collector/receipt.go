@@ -98,7 +98,7 @@ func canShareReceipt(a, b *clientwire.Attestation) bool {
 	if a == nil || b == nil {
 		return a == b
 	}
-	return attestation.IsSameAcceptance(&a.Acceptance, &b.Acceptance) && attestation.CheckPair(a.Acceptance.Replicas, &a.Vote, &b.Vote) == nil
+	return attestation.IsSameAcceptance(&a.Acceptance, &b.Acceptance) && attestation.CheckPair(&a.Acceptance, &a.Vote, &b.Vote) == nil
 }
 
 // buildReceipt returns nil unless the deciding votes are signed.

@@ -9,12 +9,12 @@ import (
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
-// ReceiptVersion is the only format version of a receipt.
-const ReceiptVersion = 1
+// ReceiptVersion is the newest format version of a receipt.
+const ReceiptVersion = 2
 
 // NewReceiptVersionError returns the error for a receipt of another version.
 func NewReceiptVersionError(version uint64) error {
-	return fmt.Errorf("version is %d, but this release reads only receipts of version %d", version, ReceiptVersion)
+	return fmt.Errorf("version is %d, but this release reads only receipts of versions 1 to %d", version, ReceiptVersion)
 }
 
 // ReceiptToProto returns a message that aliases r, or nil if r is nil.
@@ -23,11 +23,14 @@ func ReceiptToProto(r *certificate.Receipt) *qcmeshv1.Receipt {
 		return nil
 	}
 	message := &qcmeshv1.Receipt{
-		Version: ReceiptVersion, Mesh: r.Mesh, GenesisHash: r.GenesisHash[:], Replicas: uint32(r.Replicas),
+		Version: uint32(r.Version()), Mesh: r.Mesh, GenesisHash: r.GenesisHash[:], Replicas: uint32(r.Replicas), AddedOwnerCount: uint32(r.AddedOwnerCount),
 		Committee: r.Committee, Epoch: r.Epoch, Round: r.Round, HeadDigest: r.HeadDigest[:], Threshold: uint32(r.Threshold), Client: r.Client,
 	}
 	for index := range r.Signers {
 		message.Signers = append(message.Signers, r.Signers[index][:])
+	}
+	for index := range r.Signatures {
+		message.Signatures = append(message.Signatures, r.Signatures[index][:])
 	}
 	for index := range r.Votes {
 		message.Votes = append(message.Votes, receiptVoteToProto(&r.Votes[index]))
@@ -52,17 +55,26 @@ func receiptVoteToProto(vote *certificate.ReceiptVote) *qcmeshv1.ReceiptVote {
 
 // ReceiptFromProto converts a receipt. It checks only the version and the fixed lengths.
 func ReceiptFromProto(message *qcmeshv1.Receipt) (*certificate.Receipt, error) {
-	if message.GetVersion() != ReceiptVersion {
+	if message.GetVersion() < 1 || message.GetVersion() > ReceiptVersion {
 		return nil, NewReceiptVersionError(uint64(message.GetVersion()))
 	}
 	r := &certificate.Receipt{Votes: make([]certificate.ReceiptVote, len(message.Votes)), Acceptance: certificate.Acceptance{
-		Mesh: message.Mesh, Replicas: int(message.Replicas), Threshold: int(message.Threshold), Client: message.Client,
+		Mesh: message.Mesh, Replicas: int(message.Replicas), AddedOwnerCount: int(message.AddedOwnerCount), Threshold: int(message.Threshold), Client: message.Client,
 		Key: certificate.Key{Committee: message.Committee, Epoch: message.Epoch, Round: message.Round},
 	}}
 	err := cmp.Or(CopyField(r.GenesisHash[:], message.GenesisHash, "genesisHash"), CopyField(r.HeadDigest[:], message.HeadDigest, "headDigest"),
 		copyArrays(&r.Signers, message.Signers, "signers"))
 	if err != nil {
 		return nil, err
+	}
+	for index, value := range message.Signatures {
+		r.Signatures = append(r.Signatures, certificate.SignatureBytes{})
+		if err := CopyField(r.Signatures[index][:], value, fmt.Sprintf("signatures[%d]", index)); err != nil {
+			return nil, err
+		}
+	}
+	if r.Version() != int(message.Version) {
+		return nil, fmt.Errorf("signatures has %d elements, but version is %d; only version 1 has none", len(r.Signatures), message.Version)
 	}
 	for index, vote := range message.Votes {
 		if err := copyReceiptVote(&r.Votes[index], vote); err != nil {

@@ -20,20 +20,35 @@ import (
 // mesh's group size. Neither a client nor the check of a receipt can take that from the nodes.
 const replicasPrefix = urnPrefix + "replicas:"
 
+// addedOwnersPrefix starts the URI that a grown mesh needs as well, because its initial group size decides a node's group.
+const addedOwnersPrefix = urnPrefix + "added-owners:"
+
 // FormatReplicasURI returns the URI that GetReplicas reads.
 func FormatReplicasURI(replicas int) string { return replicasPrefix + strconv.Itoa(replicas) }
 
 // GetReplicas returns the group size that leaf states, or 0 if it states none.
 func GetReplicas(leaf *x509.Certificate) (int, error) {
-	text, isStated := strings.CutPrefix(findURN(leaf, replicasPrefix), replicasPrefix)
+	return parseOwnerCount(leaf, replicasPrefix, "group size")
+}
+
+// FormatAddedOwnersURI returns the URI that GetAddedOwnerCount reads.
+func FormatAddedOwnersURI(count int) string { return addedOwnersPrefix + strconv.Itoa(count) }
+
+// GetAddedOwnerCount returns how many of the owners in GetReplicas were added after the mesh's creation.
+func GetAddedOwnerCount(leaf *x509.Certificate) (int, error) {
+	return parseOwnerCount(leaf, addedOwnersPrefix, "added owner count")
+}
+
+func parseOwnerCount(leaf *x509.Certificate, prefix, description string) (int, error) {
+	text, isStated := strings.CutPrefix(findURN(leaf, prefix), prefix)
 	if !isStated {
 		return 0, nil
 	}
-	replicas, err := strconv.Atoi(text)
-	if err != nil || replicas < 1 || replicas > topology.MaxReplicas {
-		return 0, fmt.Errorf("the certificate of %q states the group size %q, expected 1 to %d", leaf.Subject.CommonName, text, topology.MaxReplicas)
+	count, err := strconv.Atoi(text)
+	if err != nil || count < 1 || count > topology.MaxReplicas {
+		return 0, fmt.Errorf("the certificate of %q states the %s %q, expected 1 to %d", leaf.Subject.CommonName, description, text, topology.MaxReplicas)
 	}
-	return replicas, nil
+	return count, nil
 }
 
 // delegatedKey signs receipts in place of one TLS key pair, at less than half of its

@@ -79,9 +79,8 @@ func (s *service) checkSignedVote(sender *node, vote *clientwire.Vote) {
 }
 
 func canShareReceipt(a, b *clientwire.Attestation) bool {
-	replicas := a.Acceptance.Replicas
 	return attestation.IsSameAcceptance(&a.Acceptance, &b.Acceptance) &&
-		attestation.CheckPair(replicas, &a.Vote, &b.Vote) == nil && attestation.CheckPair(replicas, &b.Vote, &a.Vote) == nil
+		attestation.CheckPair(&a.Acceptance, &a.Vote, &b.Vote) == nil && attestation.CheckPair(&a.Acceptance, &b.Vote, &a.Vote) == nil
 }
 
 // checkReceipt requires that exactly the acceptances of a service that asks for receipts
@@ -98,7 +97,7 @@ func (s *service) checkReceipt(c *call, result *certificate.Result) {
 	for _, publicKey := range r.Signers {
 		signers |= findSignerByKey(publicKey)
 	}
-	if r.Key != c.key || r.HeadDigest != c.digest || signers&^c.valid != 0 || signers.Count() != result.Weight {
+	if r.Key != c.key || r.HeadDigest != c.digest || signers&^c.valid != 0 || signers.Count() != result.Weight || len(r.Signatures) != result.Weight {
 		reportViolation("receipts", "%s got the receipt %+v for %s", s, r.Acceptance, c.submission)
 	}
 	var slots quorum.Slots
@@ -107,7 +106,7 @@ func (s *service) checkReceipt(c *call, result *certificate.Result) {
 		node := topology.NodeID(vote.Node)
 		err := hashChecker{}.CheckVote(&r.Acceptance, vote)
 		for otherIndex := range r.Votes {
-			err = errors.Join(err, attestation.CheckPair(r.Replicas, vote, &r.Votes[otherIndex]))
+			err = errors.Join(err, attestation.CheckPair(&r.Acceptance, vote, &r.Votes[otherIndex]))
 		}
 		if err != nil || m.layout.Group(node) != m.checker.locateRecord(c.key) {
 			reportViolation("receipts", "the receipt for %s has the vote %+v: %v", c.submission, vote, err)

@@ -648,12 +648,12 @@ func (x *VerifyResponse) GetReceipt() *Receipt {
 // docs/receipts.md has the signed bytes and the check.
 type Receipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 1.
+	// 2. Version 1 has neither signatures nor added_owner_count.
 	Version uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Mesh    string `protobuf:"bytes,2,opt,name=mesh,proto3" json:"mesh,omitempty"`
 	// 32 bytes.
 	GenesisHash []byte `protobuf:"bytes,3,opt,name=genesis_hash,json=genesisHash,proto3" json:"genesis_hash,omitempty"`
-	// The number of owners in a group.
+	// The number of owners in a group when the votes were signed.
 	Replicas  uint32 `protobuf:"varint,4,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	Committee string `protobuf:"bytes,5,opt,name=committee,proto3" json:"committee,omitempty"`
 	Epoch     uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -664,10 +664,14 @@ type Receipt struct {
 	// The public keys of the counted signers.
 	Signers [][]byte `protobuf:"bytes,10,rep,name=signers,proto3" json:"signers,omitempty"`
 	// The identity that asked.
-	Client        string         `protobuf:"bytes,11,opt,name=client,proto3" json:"client,omitempty"`
-	Votes         []*ReceiptVote `protobuf:"bytes,12,rep,name=votes,proto3" json:"votes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Client string         `protobuf:"bytes,11,opt,name=client,proto3" json:"client,omitempty"`
+	Votes  []*ReceiptVote `protobuf:"bytes,12,rep,name=votes,proto3" json:"votes,omitempty"`
+	// The 64-byte signature of each of signers on the statement.
+	Signatures [][]byte `protobuf:"bytes,13,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	// How many of replicas were added to each group after the mesh's creation.
+	AddedOwnerCount uint32 `protobuf:"varint,14,opt,name=added_owner_count,json=addedOwnerCount,proto3" json:"added_owner_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
@@ -782,6 +786,20 @@ func (x *Receipt) GetVotes() []*ReceiptVote {
 		return x.Votes
 	}
 	return nil
+}
+
+func (x *Receipt) GetSignatures() [][]byte {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
+func (x *Receipt) GetAddedOwnerCount() uint32 {
+	if x != nil {
+		return x.AddedOwnerCount
+	}
+	return 0
 }
 
 // ReceiptVote is one owner's signed vote.
@@ -2299,6 +2317,191 @@ func (x *GetTopologyResponse) GetRetiredGroups() []uint32 {
 	return nil
 }
 
+type ExportRegistryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartIndex    uint64                 `protobuf:"varint,1,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportRegistryRequest) Reset() {
+	*x = ExportRegistryRequest{}
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportRegistryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportRegistryRequest) ProtoMessage() {}
+
+func (x *ExportRegistryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportRegistryRequest.ProtoReflect.Descriptor instead.
+func (*ExportRegistryRequest) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ExportRegistryRequest) GetStartIndex() uint64 {
+	if x != nil {
+		return x.StartIndex
+	}
+	return 0
+}
+
+type ExportRegistryResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Genesis *Genesis               `protobuf:"bytes,1,opt,name=genesis,proto3" json:"genesis,omitempty"`
+	// The entries from start_index on, at most 2 MiB.
+	Entries [][]byte `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The whole log.
+	Checkpoint    *Checkpoint `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportRegistryResponse) Reset() {
+	*x = ExportRegistryResponse{}
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportRegistryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportRegistryResponse) ProtoMessage() {}
+
+func (x *ExportRegistryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportRegistryResponse.ProtoReflect.Descriptor instead.
+func (*ExportRegistryResponse) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ExportRegistryResponse) GetGenesis() *Genesis {
+	if x != nil {
+		return x.Genesis
+	}
+	return nil
+}
+
+func (x *ExportRegistryResponse) GetEntries() [][]byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *ExportRegistryResponse) GetCheckpoint() *Checkpoint {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+// Genesis is what the registry log's hash chain starts from. It never changes.
+type Genesis struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Mesh  string                 `protobuf:"bytes,1,opt,name=mesh,proto3" json:"mesh,omitempty"`
+	// The first authority key.
+	AuthorityPublicKey []byte `protobuf:"bytes,2,opt,name=authority_public_key,json=authorityPublicKey,proto3" json:"authority_public_key,omitempty"`
+	// The first recovery key, or 32 zero bytes if the mesh was created without one.
+	RecoveryPublicKey []byte `protobuf:"bytes,3,opt,name=recovery_public_key,json=recoveryPublicKey,proto3" json:"recovery_public_key,omitempty"`
+	Replicas          uint32 `protobuf:"varint,4,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	GroupCount        uint32 `protobuf:"varint,5,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Genesis) Reset() {
+	*x = Genesis{}
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Genesis) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Genesis) ProtoMessage() {}
+
+func (x *Genesis) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
+func (*Genesis) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Genesis) GetMesh() string {
+	if x != nil {
+		return x.Mesh
+	}
+	return ""
+}
+
+func (x *Genesis) GetAuthorityPublicKey() []byte {
+	if x != nil {
+		return x.AuthorityPublicKey
+	}
+	return nil
+}
+
+func (x *Genesis) GetRecoveryPublicKey() []byte {
+	if x != nil {
+		return x.RecoveryPublicKey
+	}
+	return nil
+}
+
+func (x *Genesis) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
+func (x *Genesis) GetGroupCount() uint32 {
+	if x != nil {
+		return x.GroupCount
+	}
+	return 0
+}
+
 type GetStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Makes unresponsive_peers list the owners that send nothing within 2 s of a probe.
@@ -2311,7 +2514,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[27]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2526,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[27]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2336,7 +2539,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{27}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetStatusRequest) GetProbePeers() bool {
@@ -2369,7 +2572,7 @@ type RegistrySummary struct {
 
 func (x *RegistrySummary) Reset() {
 	*x = RegistrySummary{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[28]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2381,7 +2584,7 @@ func (x *RegistrySummary) String() string {
 func (*RegistrySummary) ProtoMessage() {}
 
 func (x *RegistrySummary) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[28]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2394,7 +2597,7 @@ func (x *RegistrySummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrySummary.ProtoReflect.Descriptor instead.
 func (*RegistrySummary) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{28}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RegistrySummary) GetRevokedSignerCount() uint32 {
@@ -2437,7 +2640,7 @@ type DisabledEpoch struct {
 
 func (x *DisabledEpoch) Reset() {
 	*x = DisabledEpoch{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[29]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2652,7 @@ func (x *DisabledEpoch) String() string {
 func (*DisabledEpoch) ProtoMessage() {}
 
 func (x *DisabledEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[29]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2665,7 @@ func (x *DisabledEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DisabledEpoch.ProtoReflect.Descriptor instead.
 func (*DisabledEpoch) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{29}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DisabledEpoch) GetCommittee() string {
@@ -2503,7 +2706,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[30]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2515,7 +2718,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[30]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2528,7 +2731,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{30}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Checkpoint) GetSize() uint64 {
@@ -2625,7 +2828,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[31]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2637,7 +2840,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[31]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2650,7 +2853,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{31}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetStatusResponse) GetNodeId() string {
@@ -2931,7 +3134,7 @@ type Observation struct {
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[32]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2943,7 +3146,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[32]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2956,7 +3159,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{32}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Observation) GetNodeId() string {
@@ -2992,7 +3195,7 @@ type KeyRevocation struct {
 
 func (x *KeyRevocation) Reset() {
 	*x = KeyRevocation{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[33]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3004,7 +3207,7 @@ func (x *KeyRevocation) String() string {
 func (*KeyRevocation) ProtoMessage() {}
 
 func (x *KeyRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[33]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3017,7 +3220,7 @@ func (x *KeyRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRevocation.ProtoReflect.Descriptor instead.
 func (*KeyRevocation) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{33}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *KeyRevocation) GetNodeId() string {
@@ -3060,7 +3263,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[34]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3072,7 +3275,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[34]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3085,7 +3288,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{34}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Usage) GetCpuSeconds() float64 {
@@ -3189,7 +3392,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\x12history_incomplete\x18\b \x01(\bR\x11historyIncomplete\x12$\n" +
 	"\x0eretry_after_ms\x18\t \x01(\rR\fretryAfterMs\x12,\n" +
 	"\areceipt\x18\n" +
-	" \x01(\v2\x12.qcmesh.v1.ReceiptR\areceipt\"\xdf\x02\n" +
+	" \x01(\v2\x12.qcmesh.v1.ReceiptR\areceipt\"\xab\x03\n" +
 	"\aReceipt\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04mesh\x18\x02 \x01(\tR\x04mesh\x12!\n" +
@@ -3204,7 +3407,11 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\asigners\x18\n" +
 	" \x03(\fR\asigners\x12\x16\n" +
 	"\x06client\x18\v \x01(\tR\x06client\x12,\n" +
-	"\x05votes\x18\f \x03(\v2\x16.qcmesh.v1.ReceiptVoteR\x05votes\"\xc4\x03\n" +
+	"\x05votes\x18\f \x03(\v2\x16.qcmesh.v1.ReceiptVoteR\x05votes\x12\x1e\n" +
+	"\n" +
+	"signatures\x18\r \x03(\fR\n" +
+	"signatures\x12*\n" +
+	"\x11added_owner_count\x18\x0e \x01(\rR\x0faddedOwnerCount\"\xc4\x03\n" +
 	"\vReceiptVote\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
 	"\x0ekey_generation\x18\x02 \x01(\x04R\rkeyGeneration\x12 \n" +
@@ -3340,7 +3547,23 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\x15next_placement_offset\x18\x06 \x01(\rR\x13nextPlacementOffset\x12\x1f\n" +
 	"\vepoch_count\x18\a \x01(\rR\n" +
 	"epochCount\x12%\n" +
-	"\x0eretired_groups\x18\x14 \x03(\rR\rretiredGroups\"b\n" +
+	"\x0eretired_groups\x18\x14 \x03(\rR\rretiredGroups\"8\n" +
+	"\x15ExportRegistryRequest\x12\x1f\n" +
+	"\vstart_index\x18\x01 \x01(\x04R\n" +
+	"startIndex\"\x97\x01\n" +
+	"\x16ExportRegistryResponse\x12,\n" +
+	"\agenesis\x18\x01 \x01(\v2\x12.qcmesh.v1.GenesisR\agenesis\x12\x18\n" +
+	"\aentries\x18\x02 \x03(\fR\aentries\x125\n" +
+	"\n" +
+	"checkpoint\x18\x03 \x01(\v2\x15.qcmesh.v1.CheckpointR\n" +
+	"checkpoint\"\xbc\x01\n" +
+	"\aGenesis\x12\x12\n" +
+	"\x04mesh\x18\x01 \x01(\tR\x04mesh\x120\n" +
+	"\x14authority_public_key\x18\x02 \x01(\fR\x12authorityPublicKey\x12.\n" +
+	"\x13recovery_public_key\x18\x03 \x01(\fR\x11recoveryPublicKey\x12\x1a\n" +
+	"\breplicas\x18\x04 \x01(\rR\breplicas\x12\x1f\n" +
+	"\vgroup_count\x18\x05 \x01(\rR\n" +
+	"groupCount\"b\n" +
 	"\x10GetStatusRequest\x12\x1f\n" +
 	"\vprobe_peers\x18\x01 \x01(\bR\n" +
 	"probePeers\x12-\n" +
@@ -3457,14 +3680,15 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\rEvidenceState\x12\x1e\n" +
 	"\x1aEVIDENCE_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16EVIDENCE_STATE_PENDING\x10\x01\x12\x19\n" +
-	"\x15EVIDENCE_STATE_STORED\x10\x022\xaa\x04\n" +
+	"\x15EVIDENCE_STATE_STORED\x10\x022\x81\x05\n" +
 	"\x0fVerifierService\x12=\n" +
 	"\x06Verify\x12\x18.qcmesh.v1.VerifyRequest\x1a\x19.qcmesh.v1.VerifyResponse\x12S\n" +
 	"\fVerifyStream\x12\x1e.qcmesh.v1.VerifyStreamRequest\x1a\x1f.qcmesh.v1.VerifyStreamResponse(\x010\x01\x12O\n" +
 	"\fListEvidence\x12\x1e.qcmesh.v1.ListEvidenceRequest\x1a\x1f.qcmesh.v1.ListEvidenceResponse\x12T\n" +
 	"\rWatchEvidence\x12\x1f.qcmesh.v1.WatchEvidenceRequest\x1a .qcmesh.v1.WatchEvidenceResponse0\x01\x12F\n" +
 	"\tGetRecord\x12\x1b.qcmesh.v1.GetRecordRequest\x1a\x1c.qcmesh.v1.GetRecordResponse\x12L\n" +
-	"\vGetTopology\x12\x1d.qcmesh.v1.GetTopologyRequest\x1a\x1e.qcmesh.v1.GetTopologyResponse\x12F\n" +
+	"\vGetTopology\x12\x1d.qcmesh.v1.GetTopologyRequest\x1a\x1e.qcmesh.v1.GetTopologyResponse\x12U\n" +
+	"\x0eExportRegistry\x12 .qcmesh.v1.ExportRegistryRequest\x1a!.qcmesh.v1.ExportRegistryResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.qcmesh.v1.GetStatusRequest\x1a\x1c.qcmesh.v1.GetStatusResponseB5Z3github.com/wilhaven/qcmesh/proto/qcmesh/v1;qcmeshv1b\x06proto3"
 
 var (
@@ -3480,47 +3704,50 @@ func file_qcmesh_v1_verifier_proto_rawDescGZIP() []byte {
 }
 
 var file_qcmesh_v1_verifier_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_qcmesh_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_qcmesh_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_qcmesh_v1_verifier_proto_goTypes = []any{
-	(Verdict)(0),                  // 0: qcmesh.v1.Verdict
-	(Reason)(0),                   // 1: qcmesh.v1.Reason
-	(SignerStatus)(0),             // 2: qcmesh.v1.SignerStatus
-	(EvidenceState)(0),            // 3: qcmesh.v1.EvidenceState
-	(*Signature)(nil),             // 4: qcmesh.v1.Signature
-	(*Certificate)(nil),           // 5: qcmesh.v1.Certificate
-	(*Signer)(nil),                // 6: qcmesh.v1.Signer
-	(*VerifyRequest)(nil),         // 7: qcmesh.v1.VerifyRequest
-	(*VerifyResponse)(nil),        // 8: qcmesh.v1.VerifyResponse
-	(*Receipt)(nil),               // 9: qcmesh.v1.Receipt
-	(*ReceiptVote)(nil),           // 10: qcmesh.v1.ReceiptVote
-	(*OwnerState)(nil),            // 11: qcmesh.v1.OwnerState
-	(*VerifyStreamRequest)(nil),   // 12: qcmesh.v1.VerifyStreamRequest
-	(*VerifyStreamResponse)(nil),  // 13: qcmesh.v1.VerifyStreamResponse
-	(*RequestError)(nil),          // 14: qcmesh.v1.RequestError
-	(*EvidenceStatement)(nil),     // 15: qcmesh.v1.EvidenceStatement
-	(*Evidence)(nil),              // 16: qcmesh.v1.Evidence
-	(*ListEvidenceRequest)(nil),   // 17: qcmesh.v1.ListEvidenceRequest
-	(*Revocation)(nil),            // 18: qcmesh.v1.Revocation
-	(*RevocationList)(nil),        // 19: qcmesh.v1.RevocationList
-	(*ListEvidenceResponse)(nil),  // 20: qcmesh.v1.ListEvidenceResponse
-	(*WatchEvidenceRequest)(nil),  // 21: qcmesh.v1.WatchEvidenceRequest
-	(*WatchEvidenceResponse)(nil), // 22: qcmesh.v1.WatchEvidenceResponse
-	(*GetRecordRequest)(nil),      // 23: qcmesh.v1.GetRecordRequest
-	(*Statement)(nil),             // 24: qcmesh.v1.Statement
-	(*Mark)(nil),                  // 25: qcmesh.v1.Mark
-	(*GetRecordResponse)(nil),     // 26: qcmesh.v1.GetRecordResponse
-	(*GetTopologyRequest)(nil),    // 27: qcmesh.v1.GetTopologyRequest
-	(*Node)(nil),                  // 28: qcmesh.v1.Node
-	(*Placement)(nil),             // 29: qcmesh.v1.Placement
-	(*GetTopologyResponse)(nil),   // 30: qcmesh.v1.GetTopologyResponse
-	(*GetStatusRequest)(nil),      // 31: qcmesh.v1.GetStatusRequest
-	(*RegistrySummary)(nil),       // 32: qcmesh.v1.RegistrySummary
-	(*DisabledEpoch)(nil),         // 33: qcmesh.v1.DisabledEpoch
-	(*Checkpoint)(nil),            // 34: qcmesh.v1.Checkpoint
-	(*GetStatusResponse)(nil),     // 35: qcmesh.v1.GetStatusResponse
-	(*Observation)(nil),           // 36: qcmesh.v1.Observation
-	(*KeyRevocation)(nil),         // 37: qcmesh.v1.KeyRevocation
-	(*Usage)(nil),                 // 38: qcmesh.v1.Usage
+	(Verdict)(0),                   // 0: qcmesh.v1.Verdict
+	(Reason)(0),                    // 1: qcmesh.v1.Reason
+	(SignerStatus)(0),              // 2: qcmesh.v1.SignerStatus
+	(EvidenceState)(0),             // 3: qcmesh.v1.EvidenceState
+	(*Signature)(nil),              // 4: qcmesh.v1.Signature
+	(*Certificate)(nil),            // 5: qcmesh.v1.Certificate
+	(*Signer)(nil),                 // 6: qcmesh.v1.Signer
+	(*VerifyRequest)(nil),          // 7: qcmesh.v1.VerifyRequest
+	(*VerifyResponse)(nil),         // 8: qcmesh.v1.VerifyResponse
+	(*Receipt)(nil),                // 9: qcmesh.v1.Receipt
+	(*ReceiptVote)(nil),            // 10: qcmesh.v1.ReceiptVote
+	(*OwnerState)(nil),             // 11: qcmesh.v1.OwnerState
+	(*VerifyStreamRequest)(nil),    // 12: qcmesh.v1.VerifyStreamRequest
+	(*VerifyStreamResponse)(nil),   // 13: qcmesh.v1.VerifyStreamResponse
+	(*RequestError)(nil),           // 14: qcmesh.v1.RequestError
+	(*EvidenceStatement)(nil),      // 15: qcmesh.v1.EvidenceStatement
+	(*Evidence)(nil),               // 16: qcmesh.v1.Evidence
+	(*ListEvidenceRequest)(nil),    // 17: qcmesh.v1.ListEvidenceRequest
+	(*Revocation)(nil),             // 18: qcmesh.v1.Revocation
+	(*RevocationList)(nil),         // 19: qcmesh.v1.RevocationList
+	(*ListEvidenceResponse)(nil),   // 20: qcmesh.v1.ListEvidenceResponse
+	(*WatchEvidenceRequest)(nil),   // 21: qcmesh.v1.WatchEvidenceRequest
+	(*WatchEvidenceResponse)(nil),  // 22: qcmesh.v1.WatchEvidenceResponse
+	(*GetRecordRequest)(nil),       // 23: qcmesh.v1.GetRecordRequest
+	(*Statement)(nil),              // 24: qcmesh.v1.Statement
+	(*Mark)(nil),                   // 25: qcmesh.v1.Mark
+	(*GetRecordResponse)(nil),      // 26: qcmesh.v1.GetRecordResponse
+	(*GetTopologyRequest)(nil),     // 27: qcmesh.v1.GetTopologyRequest
+	(*Node)(nil),                   // 28: qcmesh.v1.Node
+	(*Placement)(nil),              // 29: qcmesh.v1.Placement
+	(*GetTopologyResponse)(nil),    // 30: qcmesh.v1.GetTopologyResponse
+	(*ExportRegistryRequest)(nil),  // 31: qcmesh.v1.ExportRegistryRequest
+	(*ExportRegistryResponse)(nil), // 32: qcmesh.v1.ExportRegistryResponse
+	(*Genesis)(nil),                // 33: qcmesh.v1.Genesis
+	(*GetStatusRequest)(nil),       // 34: qcmesh.v1.GetStatusRequest
+	(*RegistrySummary)(nil),        // 35: qcmesh.v1.RegistrySummary
+	(*DisabledEpoch)(nil),          // 36: qcmesh.v1.DisabledEpoch
+	(*Checkpoint)(nil),             // 37: qcmesh.v1.Checkpoint
+	(*GetStatusResponse)(nil),      // 38: qcmesh.v1.GetStatusResponse
+	(*Observation)(nil),            // 39: qcmesh.v1.Observation
+	(*KeyRevocation)(nil),          // 40: qcmesh.v1.KeyRevocation
+	(*Usage)(nil),                  // 41: qcmesh.v1.Usage
 }
 var file_qcmesh_v1_verifier_proto_depIdxs = []int32{
 	4,  // 0: qcmesh.v1.Certificate.signatures:type_name -> qcmesh.v1.Signature
@@ -3546,31 +3773,35 @@ var file_qcmesh_v1_verifier_proto_depIdxs = []int32{
 	25, // 20: qcmesh.v1.GetRecordResponse.marks:type_name -> qcmesh.v1.Mark
 	28, // 21: qcmesh.v1.GetTopologyResponse.nodes:type_name -> qcmesh.v1.Node
 	29, // 22: qcmesh.v1.GetTopologyResponse.placements:type_name -> qcmesh.v1.Placement
-	33, // 23: qcmesh.v1.RegistrySummary.disabled_epochs:type_name -> qcmesh.v1.DisabledEpoch
-	34, // 24: qcmesh.v1.GetStatusResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
-	38, // 25: qcmesh.v1.GetStatusResponse.usage:type_name -> qcmesh.v1.Usage
-	37, // 26: qcmesh.v1.GetStatusResponse.key_revocations:type_name -> qcmesh.v1.KeyRevocation
-	36, // 27: qcmesh.v1.GetStatusResponse.observations:type_name -> qcmesh.v1.Observation
-	32, // 28: qcmesh.v1.GetStatusResponse.registry_summary:type_name -> qcmesh.v1.RegistrySummary
-	7,  // 29: qcmesh.v1.VerifierService.Verify:input_type -> qcmesh.v1.VerifyRequest
-	12, // 30: qcmesh.v1.VerifierService.VerifyStream:input_type -> qcmesh.v1.VerifyStreamRequest
-	17, // 31: qcmesh.v1.VerifierService.ListEvidence:input_type -> qcmesh.v1.ListEvidenceRequest
-	21, // 32: qcmesh.v1.VerifierService.WatchEvidence:input_type -> qcmesh.v1.WatchEvidenceRequest
-	23, // 33: qcmesh.v1.VerifierService.GetRecord:input_type -> qcmesh.v1.GetRecordRequest
-	27, // 34: qcmesh.v1.VerifierService.GetTopology:input_type -> qcmesh.v1.GetTopologyRequest
-	31, // 35: qcmesh.v1.VerifierService.GetStatus:input_type -> qcmesh.v1.GetStatusRequest
-	8,  // 36: qcmesh.v1.VerifierService.Verify:output_type -> qcmesh.v1.VerifyResponse
-	13, // 37: qcmesh.v1.VerifierService.VerifyStream:output_type -> qcmesh.v1.VerifyStreamResponse
-	20, // 38: qcmesh.v1.VerifierService.ListEvidence:output_type -> qcmesh.v1.ListEvidenceResponse
-	22, // 39: qcmesh.v1.VerifierService.WatchEvidence:output_type -> qcmesh.v1.WatchEvidenceResponse
-	26, // 40: qcmesh.v1.VerifierService.GetRecord:output_type -> qcmesh.v1.GetRecordResponse
-	30, // 41: qcmesh.v1.VerifierService.GetTopology:output_type -> qcmesh.v1.GetTopologyResponse
-	35, // 42: qcmesh.v1.VerifierService.GetStatus:output_type -> qcmesh.v1.GetStatusResponse
-	36, // [36:43] is the sub-list for method output_type
-	29, // [29:36] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	33, // 23: qcmesh.v1.ExportRegistryResponse.genesis:type_name -> qcmesh.v1.Genesis
+	37, // 24: qcmesh.v1.ExportRegistryResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
+	36, // 25: qcmesh.v1.RegistrySummary.disabled_epochs:type_name -> qcmesh.v1.DisabledEpoch
+	37, // 26: qcmesh.v1.GetStatusResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
+	41, // 27: qcmesh.v1.GetStatusResponse.usage:type_name -> qcmesh.v1.Usage
+	40, // 28: qcmesh.v1.GetStatusResponse.key_revocations:type_name -> qcmesh.v1.KeyRevocation
+	39, // 29: qcmesh.v1.GetStatusResponse.observations:type_name -> qcmesh.v1.Observation
+	35, // 30: qcmesh.v1.GetStatusResponse.registry_summary:type_name -> qcmesh.v1.RegistrySummary
+	7,  // 31: qcmesh.v1.VerifierService.Verify:input_type -> qcmesh.v1.VerifyRequest
+	12, // 32: qcmesh.v1.VerifierService.VerifyStream:input_type -> qcmesh.v1.VerifyStreamRequest
+	17, // 33: qcmesh.v1.VerifierService.ListEvidence:input_type -> qcmesh.v1.ListEvidenceRequest
+	21, // 34: qcmesh.v1.VerifierService.WatchEvidence:input_type -> qcmesh.v1.WatchEvidenceRequest
+	23, // 35: qcmesh.v1.VerifierService.GetRecord:input_type -> qcmesh.v1.GetRecordRequest
+	27, // 36: qcmesh.v1.VerifierService.GetTopology:input_type -> qcmesh.v1.GetTopologyRequest
+	31, // 37: qcmesh.v1.VerifierService.ExportRegistry:input_type -> qcmesh.v1.ExportRegistryRequest
+	34, // 38: qcmesh.v1.VerifierService.GetStatus:input_type -> qcmesh.v1.GetStatusRequest
+	8,  // 39: qcmesh.v1.VerifierService.Verify:output_type -> qcmesh.v1.VerifyResponse
+	13, // 40: qcmesh.v1.VerifierService.VerifyStream:output_type -> qcmesh.v1.VerifyStreamResponse
+	20, // 41: qcmesh.v1.VerifierService.ListEvidence:output_type -> qcmesh.v1.ListEvidenceResponse
+	22, // 42: qcmesh.v1.VerifierService.WatchEvidence:output_type -> qcmesh.v1.WatchEvidenceResponse
+	26, // 43: qcmesh.v1.VerifierService.GetRecord:output_type -> qcmesh.v1.GetRecordResponse
+	30, // 44: qcmesh.v1.VerifierService.GetTopology:output_type -> qcmesh.v1.GetTopologyResponse
+	32, // 45: qcmesh.v1.VerifierService.ExportRegistry:output_type -> qcmesh.v1.ExportRegistryResponse
+	38, // 46: qcmesh.v1.VerifierService.GetStatus:output_type -> qcmesh.v1.GetStatusResponse
+	39, // [39:47] is the sub-list for method output_type
+	31, // [31:39] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_qcmesh_v1_verifier_proto_init() }
@@ -3589,7 +3820,7 @@ func file_qcmesh_v1_verifier_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcmesh_v1_verifier_proto_rawDesc), len(file_qcmesh_v1_verifier_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   35,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -50,6 +50,9 @@ const (
 	// VerifierServiceGetTopologyProcedure is the fully-qualified name of the VerifierService's
 	// GetTopology RPC.
 	VerifierServiceGetTopologyProcedure = "/qcmesh.v1.VerifierService/GetTopology"
+	// VerifierServiceExportRegistryProcedure is the fully-qualified name of the VerifierService's
+	// ExportRegistry RPC.
+	VerifierServiceExportRegistryProcedure = "/qcmesh.v1.VerifierService/ExportRegistry"
 	// VerifierServiceGetStatusProcedure is the fully-qualified name of the VerifierService's GetStatus
 	// RPC.
 	VerifierServiceGetStatusProcedure = "/qcmesh.v1.VerifierService/GetStatus"
@@ -69,6 +72,8 @@ type VerifierServiceClient interface {
 	GetRecord(context.Context, *v1.GetRecordRequest) (*v1.GetRecordResponse, error)
 	// GetTopology returns what a client needs to send a key to an owner.
 	GetTopology(context.Context, *v1.GetTopologyRequest) (*v1.GetTopologyResponse, error)
+	// ExportRegistry is a majority read of a page of the registry log.
+	ExportRegistry(context.Context, *v1.ExportRegistryRequest) (*v1.ExportRegistryResponse, error)
 	// GetStatus describes the verifier that answers.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 }
@@ -120,6 +125,12 @@ func NewVerifierServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(verifierServiceMethods.ByName("GetTopology")),
 			connect.WithClientOptions(opts...),
 		),
+		exportRegistry: connect.NewClient[v1.ExportRegistryRequest, v1.ExportRegistryResponse](
+			httpClient,
+			baseURL+VerifierServiceExportRegistryProcedure,
+			connect.WithSchema(verifierServiceMethods.ByName("ExportRegistry")),
+			connect.WithClientOptions(opts...),
+		),
 		getStatus: connect.NewClient[v1.GetStatusRequest, v1.GetStatusResponse](
 			httpClient,
 			baseURL+VerifierServiceGetStatusProcedure,
@@ -131,13 +142,14 @@ func NewVerifierServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 
 // verifierServiceClient implements VerifierServiceClient.
 type verifierServiceClient struct {
-	verify        *connect.Client[v1.VerifyRequest, v1.VerifyResponse]
-	verifyStream  *connect.Client[v1.VerifyStreamRequest, v1.VerifyStreamResponse]
-	listEvidence  *connect.Client[v1.ListEvidenceRequest, v1.ListEvidenceResponse]
-	watchEvidence *connect.Client[v1.WatchEvidenceRequest, v1.WatchEvidenceResponse]
-	getRecord     *connect.Client[v1.GetRecordRequest, v1.GetRecordResponse]
-	getTopology   *connect.Client[v1.GetTopologyRequest, v1.GetTopologyResponse]
-	getStatus     *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	verify         *connect.Client[v1.VerifyRequest, v1.VerifyResponse]
+	verifyStream   *connect.Client[v1.VerifyStreamRequest, v1.VerifyStreamResponse]
+	listEvidence   *connect.Client[v1.ListEvidenceRequest, v1.ListEvidenceResponse]
+	watchEvidence  *connect.Client[v1.WatchEvidenceRequest, v1.WatchEvidenceResponse]
+	getRecord      *connect.Client[v1.GetRecordRequest, v1.GetRecordResponse]
+	getTopology    *connect.Client[v1.GetTopologyRequest, v1.GetTopologyResponse]
+	exportRegistry *connect.Client[v1.ExportRegistryRequest, v1.ExportRegistryResponse]
+	getStatus      *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 }
 
 // Verify calls qcmesh.v1.VerifierService.Verify.
@@ -186,6 +198,15 @@ func (c *verifierServiceClient) GetTopology(ctx context.Context, req *v1.GetTopo
 	return nil, err
 }
 
+// ExportRegistry calls qcmesh.v1.VerifierService.ExportRegistry.
+func (c *verifierServiceClient) ExportRegistry(ctx context.Context, req *v1.ExportRegistryRequest) (*v1.ExportRegistryResponse, error) {
+	response, err := c.exportRegistry.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetStatus calls qcmesh.v1.VerifierService.GetStatus.
 func (c *verifierServiceClient) GetStatus(ctx context.Context, req *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
 	response, err := c.getStatus.CallUnary(ctx, connect.NewRequest(req))
@@ -209,6 +230,8 @@ type VerifierServiceHandler interface {
 	GetRecord(context.Context, *v1.GetRecordRequest) (*v1.GetRecordResponse, error)
 	// GetTopology returns what a client needs to send a key to an owner.
 	GetTopology(context.Context, *v1.GetTopologyRequest) (*v1.GetTopologyResponse, error)
+	// ExportRegistry is a majority read of a page of the registry log.
+	ExportRegistry(context.Context, *v1.ExportRegistryRequest) (*v1.ExportRegistryResponse, error)
 	// GetStatus describes the verifier that answers.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 }
@@ -256,6 +279,12 @@ func NewVerifierServiceHandler(svc VerifierServiceHandler, opts ...connect.Handl
 		connect.WithSchema(verifierServiceMethods.ByName("GetTopology")),
 		connect.WithHandlerOptions(opts...),
 	)
+	verifierServiceExportRegistryHandler := connect.NewUnaryHandlerSimple(
+		VerifierServiceExportRegistryProcedure,
+		svc.ExportRegistry,
+		connect.WithSchema(verifierServiceMethods.ByName("ExportRegistry")),
+		connect.WithHandlerOptions(opts...),
+	)
 	verifierServiceGetStatusHandler := connect.NewUnaryHandlerSimple(
 		VerifierServiceGetStatusProcedure,
 		svc.GetStatus,
@@ -276,6 +305,8 @@ func NewVerifierServiceHandler(svc VerifierServiceHandler, opts ...connect.Handl
 			verifierServiceGetRecordHandler.ServeHTTP(w, r)
 		case VerifierServiceGetTopologyProcedure:
 			verifierServiceGetTopologyHandler.ServeHTTP(w, r)
+		case VerifierServiceExportRegistryProcedure:
+			verifierServiceExportRegistryHandler.ServeHTTP(w, r)
 		case VerifierServiceGetStatusProcedure:
 			verifierServiceGetStatusHandler.ServeHTTP(w, r)
 		default:
@@ -309,6 +340,10 @@ func (UnimplementedVerifierServiceHandler) GetRecord(context.Context, *v1.GetRec
 
 func (UnimplementedVerifierServiceHandler) GetTopology(context.Context, *v1.GetTopologyRequest) (*v1.GetTopologyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qcmesh.v1.VerifierService.GetTopology is not implemented"))
+}
+
+func (UnimplementedVerifierServiceHandler) ExportRegistry(context.Context, *v1.ExportRegistryRequest) (*v1.ExportRegistryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qcmesh.v1.VerifierService.ExportRegistry is not implemented"))
 }
 
 func (UnimplementedVerifierServiceHandler) GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {

@@ -1,0 +1,153 @@
+package registryexport
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/wilhaven/qcmesh/internal/model/lineage"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+)
+
+// Relation says how two logs of one mesh are related.
+type Relation string
+
+const (
+	// RelationConsistent means that one log is a prefix of the other, or that they are equal.
+	RelationConsistent Relation = "consistent"
+	// RelationRestore means that the logs diverge, and that one then has a restore of the registry group which is later than the other's.
+	RelationRestore Relation = "restore"
+	// RelationFork means that the logs diverge without such a restore.
+	RelationFork Relation = "fork"
+)
+
+// Comparison is the result of Compare.
+type Comparison struct {
+	Relation Relation `json:"relation"`
+	// CommonSize is the number of entries that both logs start with.
+	CommonSize uint64 `json:"commonSize,string"`
+	Message    string `json:"message"`
+	// LostFacts describes what a restore has failed to carry over from the abandoned log. The authority can
+	// sign a restore at will, so one that loses facts is no better than a fork.
+	LostFacts []string `json:"lostFacts"`
+}
+
+// IsExplained reports whether an honest operator can have produced both logs without losing a fact.
+func (c *Comparison) IsExplained() bool { return c.Relation != RelationFork && len(c.LostFacts) == 0 }
+
+// Compare relates two logs, and refers to them by names. It fails if they belong to different meshes.
+func Compare(logs [2]*History, names [2]string) (*Comparison, error) {
+	first, second := logs[0].State, logs[1].State
+	if logs[0].GetGenesisHash() != logs[1].GetGenesisHash() {
+		return nil, fmt.Errorf("%s and %s are from different meshes: their genesis hashes are %x and %x", names[0], names[1], logs[0].GetGenesisHash(), logs[1].GetGenesisHash())
+	}
+	shorterSize := min(first.Size(), second.Size())
+	c := &Comparison{LostFacts: []string{}, CommonSize: uint64(sort.Search(int(shorterSize), func(index int) bool {
+		return first.CheckpointAt(uint64(index)+1) != second.CheckpointAt(uint64(index)+1)
+	}))}
+	if c.CommonSize == shorterSize {
+		if first.Size() > second.Size() {
+			slices.Reverse(names[:])
+		}
+		c.Relation = RelationConsistent
+		c.Message = fmt.Sprintf("%s has all %d entries of %s, and %d more", names[1], shorterSize, names[0], max(first.Size(), second.Size())-shorterSize)
+		return c, nil
+	}
+	// A restore in the common prefix gives both logs the same ID, so a higher one follows the divergence.
+	restoreIDs := []uint64{first.GetRestoreID(topology.RegistryGroup), second.GetRestoreID(topology.RegistryGroup)}
+	if restoreIDs[0] == restoreIDs[1] {
+		c.Relation = RelationFork
+		c.Message = fmt.Sprintf("%s and %s differ after %d entries, and neither has a later restore of group 0; keep both files", names[0], names[1], c.CommonSize)
+		return c, nil
+	}
+	continued := slices.Index(restoreIDs, slices.Max(restoreIDs))
+	abandoned := logs[1-continued]
+	c.Relation, c.LostFacts = RelationRestore, listLostFacts(abandoned, logs[continued].State, c.CommonSize)
+	c.Message = fmt.Sprintf("%s continues after %d entries with a restore of group 0 (%s), which abandoned the last %d entries of %s and lost %d of their facts",
+		names[continued], c.CommonSize, describeRestore(restoreIDs[continued]), abandoned.State.Size()-c.CommonSize, names[1-continued], len(c.LostFacts))
+	return c, nil
+}
+
+// factComparison collects the facts of abandoned that continued lacks.
+type factComparison struct {
+	abandoned, continued *registry.State
+	lostFacts            []string
+}
+
+func (c *factComparison) addLostFact(format string, arguments ...any) {
+	c.lostFacts = append(c.lostFacts, fmt.Sprintf(format, arguments...))
+}
+
+// listLostFacts omits prunes and placements, which a restore need not repeat, and which allow no acceptance.
+func listLostFacts(abandoned *History, continued *registry.State, commonSize uint64) []string {
+	c := factComparison{abandoned: abandoned.State, continued: continued, lostFacts: []string{}}
+	for _, name := range c.abandoned.ListCommittees() {
+		for _, registered := range abandoned.committees[name].registrations {
+			if registered.registrySize > commonSize {
+				c.compareEpoch(name, registered.epoch)
+			}
+		}
+	}
+	for _, seal := range abandoned.seals {
+		if seal.registrySize <= commonSize {
+			continue
+		}
+		if epoch := continued.FindEpoch(seal.Committee, seal.Epoch); epoch != nil && !epoch.IsSealed(seal.ThroughRound) {
+			c.addLostFact("the seal of committee %q epoch %d is missing", seal.Committee, seal.Epoch)
+		}
+	}
+	for node := range lineage.Node(c.abandoned.Lineage().NodeCount()) {
+		c.compareLineage(node)
+	}
+	for _, proof := range c.abandoned.ListEvidence() {
+		if continued.FindEvidence(proof.PublicKey) == nil {
+			c.addLostFact("the evidence against %s is missing", proof.PublicKey)
+		}
+	}
+	for _, name := range c.abandoned.Revocations() {
+		if !continued.IsIdentityRevoked(name) {
+			c.addLostFact("the revocation of the identity %q is missing", name)
+		}
+	}
+	if err := continued.GetAuthorityChain().CheckExtends(c.abandoned.GetAuthorityChain()); err != nil {
+		c.addLostFact("the authority key of generation %d is missing", len(c.abandoned.GetAuthorityChain()))
+	}
+	return c.lostFacts
+}
+
+// compareEpoch requires a seal, because an epoch that returns without its records could accept a second digest.
+func (c *factComparison) compareEpoch(name string, number uint64) {
+	switch lost, kept := c.abandoned.FindEpoch(name, number), c.continued.FindEpoch(name, number); {
+	case kept == nil:
+		c.addLostFact("committee %q epoch %d is missing", name, number)
+	case kept.Threshold != lost.Threshold || !slices.Equal(kept.Members, lost.Members):
+		c.addLostFact("committee %q epoch %d has other members or another threshold", name, number)
+	case !kept.IsSealed(registry.AllRounds):
+		c.addLostFact("committee %q epoch %d is registered again, and not sealed", name, number)
+	}
+}
+
+func (c *factComparison) compareLineage(node lineage.Node) {
+	lostGraph, keptGraph := c.abandoned.Lineage(), c.continued.Lineage()
+	id := lostGraph.GetID(node)
+	kept, isDeclared := keptGraph.FindNode(id)
+	if !isDeclared {
+		c.addLostFact("the lineage ID %q is missing", id)
+		return
+	}
+	keptKey, _ := keptGraph.GetPublicKey(kept)
+	if lostKey, isSigner := lostGraph.GetPublicKey(node); isSigner && lostKey != keptKey {
+		c.addLostFact("the key %s of %q is missing", lostKey, id)
+	}
+	if c.abandoned.GetLineageRevocation(node).IsLogged() && !c.continued.GetLineageRevocation(kept).IsLogged() {
+		c.addLostFact("the revocation of %q is missing", id)
+	}
+	keptParents := slices.Sorted(keptGraph.Parents(kept))
+	for parent := range lostGraph.Parents(node) {
+		keptParent, isDeclared := keptGraph.FindNode(lostGraph.GetID(parent))
+		if _, isParent := slices.BinarySearch(keptParents, keptParent); !isDeclared || !isParent {
+			c.addLostFact("the parent %q of %q is missing", lostGraph.GetID(parent), id)
+		}
+	}
+}
