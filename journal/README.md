@@ -330,6 +330,7 @@ Decisions:
 
 - [A vote dated after its key's removal makes a receipt invalid](decisions/receipts-after-removal.md)
 - [Receipts](decisions/receipts.md)
+- [Approvers' signatures in receipts, and offline audits of the registry](decisions/offline-audits.md)
 
 Bugs:
 

@@ -7,5 +7,5 @@ set -euo pipefail
 target_directory=$(realpath "$1")
 cd "$(dirname "$0")/.."
 git ls-files -z README.md CHANGELOG.md Dockerfile deploy docs examples 'proto/*.proto' receipt/testdata \
-  internal/storage/doc.go test/audit test/upgrade/testdata/make-fixtures.sh |
+  internal/storage/doc.go internal/model/registry/entry.go test/audit test/upgrade/testdata/make-fixtures.sh |
   xargs -0 cp --parents --target-directory "$target_directory"
