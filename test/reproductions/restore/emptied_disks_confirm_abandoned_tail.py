@@ -10,9 +10,11 @@ def run_test(work_directory):
     if (result := mesh.resume_groups(must_succeed=False)).returncode == 0:
         return check_log_sizes(mesh, size)
     print(result.stderr)
+    # The statement lets the emptied nodes pull the log, after which they ask their peers again.
+    is_restore_requested = wait_until(lambda: all(mesh.get_status(node).get("needsRestore") for node in NODES), 5)
     if get_log_size(mesh, 0) != size:
         return f"two emptied disks added {get_log_size(mesh, 0) - size} abandoned entries to the log of the intact nodes"
-    if not all(mesh.get_status(node).get("needsRestore") for node in NODES):
+    if not is_restore_requested:
         return f"`resume` fails, and not all nodes ask for a restore: {mesh.describe_nodes(NODES)}"
     mesh.run_command("restore", "--group", "0")
 
