@@ -94,6 +94,7 @@ Decisions:
 - [Session tickets](decisions/session-tickets.md)
 - [One overload policy](decisions/isolation.md)
 - [Who owns the Go client's state](decisions/collector-ownership.md)
+- [Lost packets while a site is down](decisions/lost-packets.md)
 - [A gateway or a watch that cannot work says so](decisions/silent-clients.md)
 - [Why gRPC and JSON are slower than the Go client](decisions/stock-clients.md)
 
@@ -329,6 +330,7 @@ Decisions:
 
 - [A vote dated after its key's removal makes a receipt invalid](decisions/receipts-after-removal.md)
 - [Receipts](decisions/receipts.md)
+- [Approvers' signatures in receipts, and offline audits of the registry](decisions/offline-audits.md)
 
 Bugs:
 
@@ -347,6 +349,7 @@ Decisions:
 - [One value per Paxos ballot](decisions/one-value-per-ballot.md)
 - [Registry log, barrier and gossip](decisions/registry-log.md)
 - [A registry that does not grow with its history](decisions/registry-snapshots.md)
+- [Revoking a signer or an ancestor](decisions/signer-revocation.md)
 
 Bugs:
 
@@ -535,6 +538,7 @@ Decisions:
 
 - [Commits that share no sector](decisions/commit-journal.md)
 - [Committing a slow log directly](decisions/direct-commit.md)
+- [A commit thread outside Go's scheduler](decisions/commit-thread.md)
 - [A full disk could neither be pruned nor started on](decisions/full-disk-reserve.md)
 - [Storage commit path](decisions/storage-commit.md)
 - [Storage index](decisions/storage-index.md)
