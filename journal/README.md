@@ -330,6 +330,7 @@ Decisions:
 
 - [A vote dated after its key's removal makes a receipt invalid](decisions/receipts-after-removal.md)
 - [Receipts](decisions/receipts.md)
+- [Approvers' signatures in receipts, and offline audits of the registry](decisions/offline-audits.md)
 
 Bugs:
 
@@ -492,6 +493,8 @@ Bugs:
 Decisions:
 
 - [Signatures without AVX-512: one engine, two instruction sets](decisions/signature-avx2.md)
+- [Signatures without IFMA: fewer lanes, double precision, one inversion](decisions/signature-fma.md)
+- [Key tables before the first signature](decisions/key-tables.md)
 - [Signature review](decisions/signature-review.md)
 - [Signatures in a server: new keys and cold caches](decisions/signature-server-cost.md)
 - [Signature verification: comb tables on eight lanes](decisions/signature-verification.md)
@@ -510,6 +513,7 @@ Bugs:
 
 Decisions:
 
+- [The cost of a request that arrives alone, and huge pages](decisions/huge-pages.md)
 - [The baseline commit](decisions/baseline.md)
 - [The direct reference](decisions/direct-reference.md)
 - [Direct votes](decisions/direct-votes.md)
@@ -537,6 +541,7 @@ Decisions:
 
 - [Commits that share no sector](decisions/commit-journal.md)
 - [Committing a slow log directly](decisions/direct-commit.md)
+- [A commit thread outside Go's scheduler](decisions/commit-thread.md)
 - [A full disk could neither be pruned nor started on](decisions/full-disk-reserve.md)
 - [Storage commit path](decisions/storage-commit.md)
 - [Storage index](decisions/storage-index.md)
