@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+
+	"github.com/wilhaven/qcmesh/internal/base/fileowner"
 )
 
 const (
@@ -33,7 +35,7 @@ func getRecordPath(directory, name string) string { return filepath.Join(directo
 // runLocked runs action while it excludes all other callers. The lock ends with its process.
 func runLocked(ctx context.Context, directory string, action func() error) error {
 	// NFS locks only files that are open for writing.
-	lock := flock.New(filepath.Join(directory, lockName), flock.SetFlag(os.O_RDWR|os.O_CREATE), flock.SetPermissions(fileMode))
+	lock := fileowner.NewLock(filepath.Join(directory, lockName), flock.SetFlag(os.O_RDWR|os.O_CREATE), flock.SetPermissions(fileMode))
 	defer lock.Close()
 	if _, err := lock.TryLockContext(ctx, lockRetryInterval); err != nil {
 		return fmt.Errorf("acquire the lock: %w", err)
@@ -43,7 +45,7 @@ func runLocked(ctx context.Context, directory string, action func() error) error
 
 // openDirectory checks the history in directory, or creates it.
 func openDirectory(ctx context.Context, directory string) (isNew bool, err error) {
-	if err := os.MkdirAll(directory, directoryMode); err != nil {
+	if err := fileowner.MakeDirectories(directory, directoryMode); err != nil {
 		return false, err
 	}
 	err = runLocked(ctx, directory, func() error {
@@ -96,7 +98,7 @@ func createHistory(directory string) error {
 		}
 	}
 	for _, name := range shardNames {
-		if err := os.MkdirAll(filepath.Join(directory, name), directoryMode); err != nil {
+		if err := fileowner.MakeDirectories(filepath.Join(directory, name), directoryMode); err != nil {
 			return err
 		}
 	}
@@ -140,7 +142,7 @@ func writeDurably(path string, content []byte) error {
 	if err := os.Remove(pendingPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	file, err := os.OpenFile(pendingPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileMode)
+	file, err := fileowner.OpenFile(pendingPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileMode)
 	if err != nil {
 		return err
 	}

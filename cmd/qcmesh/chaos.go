@@ -20,7 +20,7 @@ func newChaosCommand(global *globalOptions) *cobra.Command {
 		Short: "Inject faults into a temporary mesh under load and check the history",
 		Long: "Start a temporary mesh, and under load kill, pause, partition and duplicate its nodes and damage or swap their disks.\n" +
 			"Also seal, prune, revoke and replace, and roll back and restore groups or the whole mesh.\n" +
-			"Exit status 1 means a violation; the temporary directory is then kept.",
+			"It never uses the mesh of --directory. Exit status 1 means a violation; the temporary directory is then kept.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			config.Executable, err = os.Executable()

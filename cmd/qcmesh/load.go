@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -20,6 +21,7 @@ func newLoadCommand(global *globalOptions) *cobra.Command {
 		options     history.Options
 		historyPath string
 		isAudited   bool
+		isConfirmed bool
 	)
 	command := &cobra.Command{
 		Use:   "load",
@@ -31,6 +33,14 @@ func newLoadCommand(global *globalOptions) *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			if historyPath != "" { // fail before the run if the path is not writable
 				if err := history.FileFormat.Check(historyPath); err != nil {
+					return err
+				}
+			}
+			if err := config.Validate(); err != nil {
+				return err
+			}
+			if !isConfirmed && config.ShardIndex == 0 { // The other shards use only the committees of shard 0.
+				if err := confirmTestMesh(command.Context(), global.directory); err != nil {
 					return err
 				}
 			}
@@ -61,7 +71,17 @@ func newLoadCommand(global *globalOptions) *cobra.Command {
 	addAffectedNodesFlag(command, &options)
 	command.Flags().StringVar(&historyPath, "history", "", "write the history to this `file`; replaces only a history")
 	command.Flags().BoolVar(&isAudited, "audit", false, "afterwards ask about every certificate again, to find acceptances that a fault erased")
+	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "do not ask if the mesh has other committees than those of load")
 	return command
+}
+
+func confirmTestMesh(ctx context.Context, meshDirectory string) error {
+	mesh, names, err := loadgen.ListOtherCommittees(ctx, meshDirectory)
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	return requireConfirmation(ctx, fmt.Sprintf("mesh %q has other committees (%d, such as %q), and load adds test committees and evidence that can never be removed",
+		mesh, len(names), names[0]), false)
 }
 
 func addLoadFlags(command *cobra.Command, c *loadgen.Config) {

@@ -13,6 +13,8 @@ import (
 	"syscall"
 
 	"github.com/gofrs/flock"
+
+	"github.com/wilhaven/qcmesh/internal/base/fileowner"
 )
 
 const (
@@ -94,7 +96,7 @@ func listenUnix(path string, trustsLocalUsers bool) (net.Listener, error) {
 	// Without the lock, two gateways could both find a stale socket, and the second
 	// would remove the new socket of the first. The lock file is never removed,
 	// because its removal would have the same race.
-	lock := flock.New(path + ".lock")
+	lock := fileowner.NewLock(path + ".lock")
 	isLocked, err := lock.TryLock()
 	if err != nil {
 		return nil, fmt.Errorf("lock socket %s: %w", path, err)

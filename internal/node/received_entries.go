@@ -14,6 +14,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/base/fileowner"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -186,7 +187,7 @@ func saveEntry(directory string, page *logPage, checkpoint registry.Checkpoint, 
 
 // writeEntryFile gives a new file its name before it waits for the disk, so that a kill meanwhile loses nothing.
 func writeEntryFile(path string, content []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := fileowner.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if errors.Is(err, fs.ErrExist) {
 		return atomicfile.WriteDurably(path, content)
 	}

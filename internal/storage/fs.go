@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
+	"github.com/wilhaven/qcmesh/internal/base/fileowner"
 	"github.com/wilhaven/qcmesh/internal/storage/uring"
 )
 
@@ -148,7 +149,7 @@ type osFile struct{ *os.File }
 
 func openPath(path string, flags int) (file *os.File, err error) {
 	err = uring.RunBlocking(func() (err error) {
-		file, err = os.OpenFile(path, flags, 0o600)
+		file, err = fileowner.OpenFile(path, flags, 0o600)
 		return err
 	})
 	return file, err

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,13 +31,15 @@ func TestHAProxyServesWhileTwoVerifiersAreDown(t *testing.T) {
 	// No test can outlast these timeouts, which end quiet streams. 24 days is HAProxy's maximum.
 	meshtest.RequireEqual(t, "inactivity timeouts", regexp.MustCompile(`timeout (client|server) +\S+`).FindAllString(readRepositoryFile(t, "deploy/haproxy.cfg"), -1),
 		[]string{"timeout client 24d", "timeout server 24d"})
+	// The machine's name servers may be unreachable. The mesh has no host names, so this one gets no query.
+	configuration := strings.Replace(readRepositoryFile(t, "deploy/haproxy.cfg"), "parse-resolv-conf", "nameserver unused "+listener.Addr().String(), 1)
 	// With -dW, a warning about the configuration is an error.
-	startServer(t, directory, []*os.File{socket}, "env", "QCMESH_BIND=fd@3", "haproxy", "-db", "-dW", "-f", getRepositoryPath(t, "deploy/haproxy.cfg"), "-f", "servers.cfg")
+	startServer(t, directory, []*os.File{socket}, "env", "QCMESH_BIND=fd@3", "haproxy", "-db", "-dW", "-f", meshtest.WriteFile(t, "haproxy.cfg", configuration), "-f", "servers.cfg")
 
 	config, err := client.LoadConfig(meshdirectory.GetClientDirectory(mesh.Directory))
 	meshtest.RequireNoError(t, err)
 	// Each call has a connection of its own, so the calls reach every verifier.
-	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: config.TLS, ForceAttemptHTTP2: true, DisableKeepAlives: true}}
+	httpClient := &http.Client{Timeout: meshtest.Timeout, Transport: &http.Transport{TLSClientConfig: config.TLS, ForceAttemptHTTP2: true, DisableKeepAlives: true}}
 	var round uint64
 	requireAcceptances := func(expectedNodeCount int) {
 		t.Helper()

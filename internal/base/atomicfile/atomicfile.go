@@ -3,17 +3,39 @@ package atomicfile
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/wilhaven/qcmesh/internal/base/fileowner"
 )
 
 // Write replaces path atomically. The new name is durable only after SyncDirectory.
 func Write(path string, content []byte, mode fs.FileMode) error {
+	file, err := NewPendingFile(path, mode)
+	if err != nil {
+		return err
+	}
+	defer file.Cleanup() //nolint:errcheck // It removes only the temporary name.
+	if _, err := file.Write(content); err != nil {
+		return err
+	}
+	return file.CloseAtomicallyReplace()
+}
+
+// NewPendingFile returns a temporary file that can replace path. It has the mode and
+// the owner of the file at path, if there is one.
+func NewPendingFile(path string, mode fs.FileMode) (*renameio.PendingFile, error) {
 	// By default renameio would probe, and then write to, the shared os.TempDir.
-	return renameio.WriteFile(path, content, mode, renameio.WithTempDir(filepath.Dir(path)))
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(mode), renameio.WithExistingPermissions())
+	if err != nil {
+		return nil, fmt.Errorf("write %s: %w", path, err)
+	}
+	fileowner.Inherit(file.File, path)
+	return file, nil
 }
 
 // MakeDirectory durably creates directory and its parents, unless they exist.
@@ -25,7 +47,7 @@ func MakeDirectory(directory string, mode fs.FileMode) error {
 	if err := MakeDirectory(parent, mode); err != nil {
 		return err
 	}
-	if err := os.Mkdir(directory, mode); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := fileowner.MakeDirectories(directory, mode); err != nil {
 		return err
 	}
 	return SyncDirectory(parent)

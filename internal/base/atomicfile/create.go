@@ -8,6 +8,8 @@ import (
 	"syscall"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/wilhaven/qcmesh/internal/base/fileowner"
 )
 
 // Create is Write for a file that must not exist: otherwise its error wraps
@@ -18,6 +20,7 @@ func Create(path string, content []byte, mode fs.FileMode) error {
 		return fmt.Errorf("create %s: %w", path, err)
 	}
 	defer file.Cleanup() //nolint:errcheck // It removes only the temporary name.
+	fileowner.Inherit(file.File, path)
 	if _, err := file.Write(content); err != nil {
 		return err
 	}

@@ -95,11 +95,7 @@ func (f Format) createPendingFile(path, target string) (*renameio.PendingFile, e
 			return nil, fmt.Errorf("refusing to overwrite %s, which is not %s; choose another output path, or move the file: %w", path, f.Name, err)
 		}
 	}
-	file, err := renameio.NewPendingFile(target, renameio.WithTempDir(filepath.Dir(target)), renameio.WithPermissions(0o644), renameio.WithExistingPermissions())
-	if err != nil {
-		return nil, fmt.Errorf("write %s: %w", path, err)
-	}
-	return file, nil
+	return atomicfile.NewPendingFile(target, 0o644)
 }
 
 // resolveTarget follows symbolic links, also dangling ones, because a rename would replace the link itself.

@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/wilhaven/qcmesh/internal/base/fileowner"
 )
 
 const (
@@ -32,7 +34,7 @@ type CommitCounter struct {
 
 // Open creates the file in directory if it is missing. The caller must hold the lock of directory.
 func (c *CommitCounter) Open(directory string) error {
-	file, err := os.OpenFile(filepath.Join(directory, counterFileName), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := fileowner.OpenFile(filepath.Join(directory, counterFileName), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
+	"github.com/wilhaven/qcmesh/internal/base/fileowner"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 )
 
@@ -126,7 +127,7 @@ func (j *journalIndex) addMarkers(set map[confirmation]bool, suffix string, mark
 		return nil
 	}
 	for _, marker := range markers {
-		if err := os.WriteFile(j.getMarkerPath(marker, suffix), nil, 0o600); err != nil {
+		if err := fileowner.WriteFile(j.getMarkerPath(marker, suffix), nil, 0o600); err != nil {
 			return err
 		}
 		set[marker] = true

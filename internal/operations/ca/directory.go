@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/wilhaven/qcmesh/internal/base/fileowner"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
@@ -22,7 +23,7 @@ func (ca *CA) Issue(directory string, subject credentials.Identity, hosts ...str
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := fileowner.MakeDirectories(directory, 0o700); err != nil {
 		return err
 	}
 	if err := WriteTrust(directory, ca.trust); err != nil {

@@ -6,12 +6,12 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
+	"github.com/wilhaven/qcmesh/internal/base/fileowner"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/operations/registryfile"
@@ -57,12 +57,12 @@ func InstallExample(ctx context.Context, meshDirectory string) (*Example, error)
 		return nil, err
 	}
 	return example, errors.Join(
-		os.WriteFile(filepath.Join(directory, "registry.jsonl"), registryFile.Bytes(), 0o600),
-		os.WriteFile(example.CertificatePath, append(certificateFile, '\n'), 0o600))
+		fileowner.WriteFile(filepath.Join(directory, "registry.jsonl"), registryFile.Bytes(), 0o600),
+		fileowner.WriteFile(example.CertificatePath, append(certificateFile, '\n'), 0o600))
 }
 
 func (c *Committee) loadOrSaveKeys(directory string) error {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := fileowner.MakeDirectories(directory, 0o700); err != nil {
 		return err
 	}
 	for index, key := range c.Keys {

@@ -9,9 +9,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/gofrs/flock"
-
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
+	"github.com/wilhaven/qcmesh/internal/base/fileowner"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
@@ -27,7 +26,7 @@ const (
 func LockAdminDirectory(ctx context.Context, meshDirectory string, timeout time.Duration) (unlock func(), err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	lock := flock.New(filepath.Join(GetAdminDirectory(meshDirectory), commandLockFile))
+	lock := fileowner.NewLock(filepath.Join(GetAdminDirectory(meshDirectory), commandLockFile))
 	isLocked, err := lock.TryLock()
 	if err == nil && !isLocked {
 		_, err = lock.TryLockContext(ctx, lockRetryInterval)

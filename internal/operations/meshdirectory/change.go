@@ -9,9 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/gofrs/flock"
-
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
+	"github.com/wilhaven/qcmesh/internal/base/fileowner"
 	"github.com/wilhaven/qcmesh/internal/base/parallel"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -104,7 +103,7 @@ func (m *Mesh) changeAddressBook(change func() error) error {
 // changeAddressBookAs is changeAddressBook that first makes signer the authority.
 func (m *Mesh) changeAddressBookAs(signer authority.Signer, change func() error) error {
 	adminDirectory := GetAdminDirectory(m.Directory)
-	lock := flock.New(filepath.Join(adminDirectory, config.AddressBookFile+".lock"))
+	lock := fileowner.NewLock(filepath.Join(adminDirectory, config.AddressBookFile+".lock"))
 	if err := lock.Lock(); err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/wilhaven/qcmesh/internal/base/fileowner"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
@@ -56,10 +57,10 @@ func StartProcess(executable, meshDirectory string, id topology.NodeID, environm
 
 // StartCommand is StartProcess for any command that runs node id.
 func StartCommand(command *exec.Cmd, id topology.NodeID, logPath, metricsEndpoint string) (*Process, error) {
-	if err := os.MkdirAll(filepath.Dir(logPath), 0o750); err != nil {
+	if err := fileowner.MakeDirectories(filepath.Dir(logPath), 0o750); err != nil {
 		return nil, err
 	}
-	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	logFile, err := fileowner.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
 	}

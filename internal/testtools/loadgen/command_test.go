@@ -47,6 +47,17 @@ func TestSpraysOnOneMesh(t *testing.T) {
 	}
 }
 
+func TestMeshWithOtherCommitteesNeedsAConfirmation(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 6)
+	mesh.RegisterCommittee("load-balancing")
+	mesh.RunCommand(2, "load").RequireText(`mesh "local" has other committees (1, such as "load-balancing")`, "--yes")
+	state, err := mesh.OpenAdmin().FetchRegistry(t.Context())
+	meshtest.RequireNoError(t, err)
+	meshtest.RequireEqual(t, "committees", state.ListCommittees(), []string{"load-balancing"})
+	runLoad(t, mesh, 200, "--yes")
+}
+
 func TestStartsWhileASiteIsSilent(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 6)

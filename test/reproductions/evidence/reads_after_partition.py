@@ -26,7 +26,7 @@ def run_test(work_directory):
 
     print_reads("plain", 1000, NODES)
     mesh.isolate_nodes([] if IS_CONTROL else [3, 4])
-    load = mesh.run_command("load", "--rate", os.environ.get("RATE", 4000), "--duration", os.environ.get("LOAD_SECONDS", "40") + "s", "--committees", 50,
+    load = mesh.run_command("load", "--yes", "--rate", os.environ.get("RATE", 4000), "--duration", os.environ.get("LOAD_SECONDS", "40") + "s", "--committees", 50,
                             "--signers", 1000, "--conflict-rate", 0, must_succeed=False)
     print("load exit status", load.returncode, load.stdout[:160])
     for round_number in range(1, 101):

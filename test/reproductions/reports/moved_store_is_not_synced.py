@@ -21,7 +21,7 @@ def scenario(work_directory):
             mesh.require_verdict(0, sign_certificate("eur", 1, round_number, "A", signers[:7]), ACCEPT)
         for _ in range(8):  # Until every store has a second segment.
             if any(len(glob.glob(f"{mesh.get_data_directory(node)}/*.log")) < 2 for node in range(5)):
-                mesh.run_command("load", "--rate", 5000, "--duration", "6s", "--committees", 20, "--signers", 220, "--conflict-rate", 0, must_succeed=False)
+                mesh.run_command("load", "--yes", "--rate", 5000, "--duration", "6s", "--committees", 20, "--signers", 220, "--conflict-rate", 0, must_succeed=False)
 
         start = time.monotonic()
         for node in range(5):

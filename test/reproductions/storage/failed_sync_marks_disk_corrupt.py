@@ -34,7 +34,7 @@ def run_test(work_directory):
             shutil.copytree(f"{work_directory}/initial-{node}", mesh.get_data_directory(node), dirs_exist_ok=True)
         stack.callback(mesh.close_mesh)
         mesh.start_until_ready(range(5))
-        load = subprocess.Popen([QCMESH, "load", "--directory", mesh.directory, "--committees", "20", "--signers", "220", "--clients", "1", "--rate", "200",
+        load = subprocess.Popen([QCMESH, "load", "--yes", "--directory", mesh.directory, "--committees", "20", "--signers", "220", "--clients", "1", "--rate", "200",
                                  "--duration", "90s", "--conflict-rate", "0"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         stack.callback(load.kill)
         if not wait_until(lambda: int(mesh.get_status(0).get("usedDiskBytes", 0)) > 1_500_000, 40):

@@ -17,7 +17,7 @@ def read_log(mesh, text):
 
 def run_on_volume(mesh, volume):
     mesh.start_until_ready(range(5))
-    mesh.run_command("load", "--committees", 20, "--signers", 220, "--rate", 1500, "--duration", "8s", "--conflict-rate", 0)
+    mesh.run_command("load", "--yes", "--committees", 20, "--signers", 220, "--rate", 1500, "--duration", "8s", "--conflict-rate", 0)
     mesh.stop_nodes([0], signal.SIGTERM)
     segment = glob.glob(f"{volume.mount_point}/*.log")[0]
     for offset in (int(index) * SECTOR_SIZE for index in os.environ.get("SECTOR_INDEXES", "700 1029 1500").split()):
