@@ -4,6 +4,7 @@
 package config
 
 import (
+	"context"
 	"crypto/x509"
 	"fmt"
 	"net"
@@ -115,7 +116,8 @@ type NodeSettings struct {
 // validateListen requires each bind address. An empty one would bind a random port on all interfaces.
 func (s *NodeSettings) validateListen() error {
 	for _, field := range []struct{ name, address string }{{"api", s.Listen.API}, {"peer", s.Listen.Peer}, {"metrics", s.Listen.Metrics}} {
-		if _, port, err := net.SplitHostPort(field.address); err != nil || port == "" {
+		_, port, err := net.SplitHostPort(field.address)
+		if _, portErr := new(net.Resolver).LookupPort(context.Background(), "tcp", port); err != nil || port == "" || portErr != nil {
 			return fmt.Errorf("listen.%s is %.300q, expected host:port or :port", field.name, field.address)
 		}
 	}

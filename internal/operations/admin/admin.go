@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/client"
+	"github.com/wilhaven/qcmesh/internal/base/endpoint"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
@@ -115,9 +116,12 @@ func openObserver(ctx context.Context, meshDirectory string, options Options, ne
 	if err != nil {
 		return nil, fmt.Errorf("load the mesh in directory %s: %w", meshDirectory, err)
 	}
+	if err := endpoint.ValidateList(config.Endpoints); err != nil {
+		return nil, fmt.Errorf("%s: %w", getSettingsPath(meshDirectory), err)
+	}
 	observer := &Observer{Options: options, http: newHTTPClient(config.TLS)}
-	for _, endpoint := range config.Endpoints {
-		observer.addresses = append(observer.addresses, topology.Address{API: endpoint})
+	for _, address := range config.Endpoints {
+		observer.addresses = append(observer.addresses, topology.Address{API: address})
 	}
 	if err := observer.discoverMesh(ctx, config.Replicas, needsMajority); err != nil {
 		return nil, err

@@ -95,7 +95,8 @@ func (a *Admin) syncRegistry(ctx context.Context, state *registry.State) error {
 			continue
 		}
 		if !bytes.Equal(local.Head[:], remote.GetHeadHash()) {
-			return fmt.Errorf("the registry log has head %x at size %d, expected %x at size %d", remote.GetHeadHash(), remote.GetSize(), local.Head, local.Size)
+			return fmt.Errorf("the registry log has head %x at size %d, expected %x at size %d; %s",
+				remote.GetHeadHash(), remote.GetSize(), local.Head, local.Size, a.describeGenesisMismatch(ctx))
 		}
 		return nil
 	}

@@ -17,7 +17,10 @@ import (
 // Host is a machine that runs nodes. Hosts without a site form one site.
 type Host struct{ Name, Site string }
 
-var siteSeparators = strings.NewReplacer("-", "", "_", "", ".", "")
+var (
+	siteSeparators = strings.NewReplacer("-", "", "_", "", ".", "")
+	lineEndings    = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+)
 
 // GetHost returns the host of address.
 func GetHost(address topology.Address) Host {
@@ -114,7 +117,7 @@ func ReadHosts(path string) ([]Host, error) {
 func parseHosts(path, content string) ([]Host, error) {
 	var hosts []Host
 	lineNumbers := map[string]int{}
-	for index, line := range strings.Split(content, "\n") {
+	for index, line := range strings.Split(lineEndings.Replace(content), "\n") {
 		line, _, _ = strings.Cut(line, "#")
 		fields := strings.Fields(line)
 		if len(fields) == 0 {

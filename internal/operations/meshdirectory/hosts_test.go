@@ -13,6 +13,7 @@ func TestParseHostsRejectsASecondSpelling(t *testing.T) {
 		"a.example\nA.example.":      `hosts:2: host "A.example." is already on line 1`,
 		"fd00::1\nFD00:0::01":        `hosts:2: host "FD00:0::01" is already on line 1`,
 		"127.0.0.1\nlocalhost":       `hosts:2: host "localhost" is already on line 1`,
+		"a\r\nb\rA":                  `hosts:3: host "A" is already on line 1`,
 		"10.0.0.010":                 `hosts:1: host "10.0.0.010" is invalid`,
 		"0.0.0.0":                    `hosts:1: host "0.0.0.0" is invalid`,
 		"Host Site\na east":          "hosts:1: line is a column header",

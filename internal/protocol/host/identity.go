@@ -39,7 +39,8 @@ func (i *Identity) Code(c *codec.Coder) {
 func (i Identity) CheckOwner(expected Identity) error {
 	switch {
 	case i.GenesisHash != expected.GenesisHash:
-		return fmt.Errorf("belongs to %s of another mesh (genesis hash %x, expected %x)", i.Node, i.GenesisHash[:8], expected.GenesisHash[:8])
+		return fmt.Errorf(`belongs to %s of another mesh (genesis hash %x, expected %x), unless "recoveryPublicKey" or "initialGroupCount" in config.json was changed`,
+			i.Node, i.GenesisHash[:8], expected.GenesisHash[:8])
 	case i.Node != expected.Node:
 		return fmt.Errorf("belongs to %s, expected %s", i.Node, expected.Node)
 	}
