@@ -134,6 +134,7 @@ Bugs:
 
 Decisions:
 
+- [Root, fresh volumes, HAProxy and `load` on a mesh in use](decisions/ordinary-mistakes.md)
 - [Peers are admitted by an allow list](decisions/allow-list.md)
 - [Package layout](decisions/layout.md)
 - [Operations commands](decisions/operations-commands.md)
