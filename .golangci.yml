@@ -37,6 +37,7 @@ linters:
           deny: *module
           allow:
             - github.com/wilhaven/qcmesh/certificate
+            - github.com/wilhaven/qcmesh/internal/base/fileowner
         base:
           files: ["${base-path}/internal/base/**", "!$test"]
           list-mode: lax

@@ -22,3 +22,4 @@ after 45 s, but would have failed 24 days later, when nobody would connect it wi
 
 **Errors.** Each field of a node's, an administrator's, an auditor's and a client's `config.json` was changed in turn. Five kinds of error named no field:
 a changed genesis blamed the registry log or a journal, and invalid base64, an invalid port and an empty endpoint list gave only the library's or the network's message.
+Of 100 reformatted hosts, registry, certificate and client files, none was misread. A hosts file with CR line ends got a misleading error, and now works.

@@ -44,8 +44,8 @@ func Read(path string, target any) error {
 func findInvalidField(object []byte, parents []string, target reflect.Type) ([]string, error) {
 	const maxDepth = 4
 	var fields map[string]standardjson.RawMessage
-	if len(parents) == maxDepth || standardjson.Unmarshal(object, &fields) != nil {
-		return nil, nil
+	if len(parents) < maxDepth {
+		_ = standardjson.Unmarshal(object, &fields) // Any other value than an object has no fields.
 	}
 	for _, name := range slices.Sorted(maps.Keys(fields)) {
 		names := append(slices.Clip(parents), name)
