@@ -2,6 +2,7 @@ package certificate
 
 import (
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -101,6 +102,8 @@ type Result struct {
 	HistoryIncomplete bool
 	// RetryAfter is the suggested delay after a hold.
 	RetryAfter time.Duration
+	// Group is set in a hold, unless the key's owners are unknown or one of them gave the hold as coordinator.
+	Group *Group
 	// Receipt is set in an acceptance that was requested with a receipt.
 	Receipt *Receipt
 }
@@ -122,6 +125,13 @@ func (r *Result) NeedsReconciliation() bool {
 
 // Message explains the result in one sentence.
 func (r *Result) Message() string {
+	if r.Group == nil {
+		return r.explainReason()
+	}
+	return fmt.Sprintf("%s (%s).", strings.TrimSuffix(r.explainReason(), "."), r.Group)
+}
+
+func (r *Result) explainReason() string {
 	switch r.Reason {
 	case ReasonQuorumMet:
 		return fmt.Sprintf("Weight %d meets the threshold of %d independent signers.", r.Weight, r.Threshold)

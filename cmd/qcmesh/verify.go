@@ -14,6 +14,7 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 )
 
@@ -97,7 +98,7 @@ func verifyCertificate(ctx context.Context, clientDirectory string, signed *cert
 	}
 	// A verifier may have received the request, so the caller must treat it as a hold.
 	printProgress("qcmesh: %v", err)
-	return new(certificate.NewHold(certificate.ReasonNoMajority)), nil
+	return collector.ConvertToHold(err), nil
 }
 
 func printVerdict(w io.Writer, result *certificate.Result) {

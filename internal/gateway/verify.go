@@ -42,7 +42,7 @@ func (b *backend) Submit(ctx context.Context, request *api.Request) {
 		default:
 			// A hold does not carry its cause, which may be an expired TLS certificate.
 			b.logger.Warn("no verifier answered; responding with a hold", "error", err)
-			request.Respond(new(certificate.NewHold(certificate.ReasonNoMajority)))
+			request.Respond(collector.ConvertToHold(err))
 		}
 	}
 	var target destination

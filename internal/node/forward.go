@@ -55,7 +55,7 @@ func (v *verification) Redirect(group topology.GroupID, arrival time.Time) {
 		Done: func(result *certificate.Result, err error) {
 			account.Release(admission.Forwards, 1)
 			if err != nil {
-				result = new(certificate.NewHold(certificate.ReasonNoMajority))
+				result = collector.ConvertToHold(err)
 			}
 			s.verdicts.observe(result, time.Since(v.receivedAt))
 			v.sink.deliver(v.id, result)

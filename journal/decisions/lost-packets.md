@@ -61,3 +61,18 @@ With another site cut off then, the worst second fell from 317 to 75 ms.
 An older kernel's backoff can outlast the partition by two minutes, so there the link still closes after 10 s. Dialing a replacement beside the stalled link would
 cover both, and was not built: it needs a second descriptor per lost owner, and its pending dials would bring back the handshakes.
 The cost of keeping a link is that an owner whose machine is lost, and which returns at another IP address, is dialed only after 5 minutes, or when a call is overdue.
+
+## Result
+
+10,000 clients and 3,000 certificates a second, on a 32-vCPU AMD EPYC without IFMA under Linux 6.18, with two CPUs per verifier and one disk. b4805cc and 9f08516 alternated three times.
+The first run of b4805cc did not finish connecting in time. No run had a wrong answer. Cells have p99 in ms.
+
+| | Goal | b4805cc | 9f08516 |
+|---|--:|---|---|
+| vCPU time that the host withheld, s | | 102, 11 | 15, 190, 23 |
+| All sites up | 30 | 26, 26 | 26, 47, 27 |
+| One site cut off, all 14 s | 60 | 255, 253 | 69, 125, 73 |
+| The worst of its last five seconds | 60 | 301, 255 | 55, 87, 55 |
+| The worst second from its return, with another site cut off 2 s later | 100 | 10,000 with 3,659 timeouts; 2,350 | 78, 151, 76 |
+
+The goal of 60 ms is missed for the first six or seven seconds, by the first calls described above. The last row holds only for an outage under 5 minutes and Linux 6.15 or later.

@@ -42,6 +42,17 @@ func waitForReason(t *testing.T, conn *grpc.ClientConn, signed *certificate.Cert
 	return response
 }
 
+func waitForUnreachableOwners(t *testing.T, conn *grpc.ClientConn, signed *certificate.Certificate, expected ...string) {
+	t.Helper()
+	meshtest.WaitUntil(t, func() error {
+		hold := waitForReason(t, conn, signed, qcmeshv1.Reason_REASON_NO_MAJORITY)
+		if !slices.Equal(hold.Group.GetUnreachableOwners(), expected) || !strings.Contains(hold.Message, strings.Join(expected, ", ")) {
+			return fmt.Errorf("hold is %v, expected the unreachable owners %v", hold, expected)
+		}
+		return nil
+	})
+}
+
 func waitForRead(t *testing.T, conn *grpc.ClientConn, procedure string, request, response any) {
 	t.Helper()
 	meshtest.WaitUntil(t, func() error { return conn.Invoke(t.Context(), procedure, request, response) })
@@ -176,7 +187,9 @@ func TestVerifyHoldsUntilTheMeshReturns(t *testing.T) {
 	waitForReason(t, conn, &unregistered, qcmeshv1.Reason_REASON_UNKNOWN_COMMITTEE)
 	mesh.KillNodes(0, 1, 2)
 	waitForReason(t, conn, signed, qcmeshv1.Reason_REASON_NO_MAJORITY)
+	waitForUnreachableOwners(t, conn, signed, "node-0", "node-1", "node-2")
 	mesh.KillNodes(3, 4, 5)
+	waitForUnreachableOwners(t, conn, signed, "node-0", "node-1", "node-2", "node-3", "node-4", "node-5")
 	if hold := waitForReason(t, conn, signed, qcmeshv1.Reason_REASON_NO_MAJORITY); hold.RetryAfterMs == 0 {
 		t.Errorf("hold is %v, expected a retryAfterMs", hold)
 	}

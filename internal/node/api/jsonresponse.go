@@ -31,6 +31,11 @@ func appendVerifyResponse(output []byte, response *qcmeshv1.VerifyResponse) ([]b
 	if response.Receipt != nil {
 		w.writeReceipt(response.Receipt)
 	}
+	if group := response.Group; group != nil {
+		w.writeInteger(`,"group":{"id":`, int64(group.Id))
+		writeArray(&w, `,"unreachableOwners":`, group.UnreachableOwners, func(owner string) { w.writeString("", owner) })
+		w.writeRaw("}")
+	}
 	w.writeRaw("}")
 	return w.output, w.err
 }

@@ -60,7 +60,8 @@ func TestCallEndsExactlyAtItsDeadline(t *testing.T) {
 			require.Equal(t, "isDone before the deadline", call.isDone, false)
 			h.advanceTime(1)
 			requireError(t, call, context.DeadlineExceeded)
-			require.Equal(t, "the error", call.err.Error(), context.DeadlineExceeded.Error())
+			cause, _, _ := strings.Cut(call.err.Error(), " (group 0; unreachable: ")
+			require.Equal(t, "the error", cause, context.DeadlineExceeded.Error())
 		}
 	}
 }

@@ -79,6 +79,9 @@ func ResultToProto(result *certificate.Result) *qcmeshv1.VerifyResponse {
 		RetryAfterMs:      uint32(result.RetryAfter.Milliseconds()),
 		Receipt:           ReceiptToProto(result.Receipt),
 	}
+	if group := result.Group; group != nil {
+		message.Group = &qcmeshv1.OwnerGroup{Id: group.ID, UnreachableOwners: group.UnreachableOwners}
+	}
 	for index := range result.Signers {
 		signer := &result.Signers[index]
 		message.Signers[index] = &qcmeshv1.Signer{
@@ -102,6 +105,9 @@ func ResultFromProto(message *qcmeshv1.VerifyResponse) (*certificate.Result, err
 		PossiblyAcceptedDigests: make([]certificate.Digest, len(message.PossiblyAcceptedDigests)),
 		HistoryIncomplete:       message.HistoryIncomplete,
 		RetryAfter:              time.Duration(message.RetryAfterMs) * time.Millisecond,
+	}
+	if group := message.Group; group != nil {
+		result.Group = &certificate.Group{ID: group.Id, UnreachableOwners: group.UnreachableOwners}
 	}
 	var err error
 	if message.Receipt != nil {

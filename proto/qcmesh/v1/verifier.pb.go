@@ -539,7 +539,9 @@ type VerifyResponse struct {
 	HistoryIncomplete bool   `protobuf:"varint,8,opt,name=history_incomplete,json=historyIncomplete,proto3" json:"history_incomplete,omitempty"`
 	RetryAfterMs      uint32 `protobuf:"varint,9,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// Set in an acceptance if the request has include_receipt.
-	Receipt       *Receipt `protobuf:"bytes,10,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Receipt *Receipt `protobuf:"bytes,10,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// Set in a hold, unless the key's owners are unknown or one of them gave the hold as coordinator.
+	Group         *OwnerGroup `protobuf:"bytes,11,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -644,6 +646,67 @@ func (x *VerifyResponse) GetReceipt() *Receipt {
 	return nil
 }
 
+func (x *VerifyResponse) GetGroup() *OwnerGroup {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+// OwnerGroup names the verifiers that own a held certificate's key.
+type OwnerGroup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The owners, such as "node-3", that have refused the asker's connections or left its requests unanswered.
+	UnreachableOwners []string `protobuf:"bytes,2,rep,name=unreachable_owners,json=unreachableOwners,proto3" json:"unreachable_owners,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *OwnerGroup) Reset() {
+	*x = OwnerGroup{}
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnerGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnerGroup) ProtoMessage() {}
+
+func (x *OwnerGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnerGroup.ProtoReflect.Descriptor instead.
+func (*OwnerGroup) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *OwnerGroup) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *OwnerGroup) GetUnreachableOwners() []string {
+	if x != nil {
+		return x.UnreachableOwners
+	}
+	return nil
+}
+
 // Receipt proves offline that a majority of a key's owners saved an acceptance.
 // docs/receipts.md has the signed bytes and the check.
 type Receipt struct {
@@ -672,7 +735,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[5]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +747,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[5]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +760,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{5}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Receipt) GetVersion() uint32 {
@@ -817,7 +880,7 @@ type ReceiptVote struct {
 
 func (x *ReceiptVote) Reset() {
 	*x = ReceiptVote{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[6]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +892,7 @@ func (x *ReceiptVote) String() string {
 func (*ReceiptVote) ProtoMessage() {}
 
 func (x *ReceiptVote) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[6]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +905,7 @@ func (x *ReceiptVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptVote.ProtoReflect.Descriptor instead.
 func (*ReceiptVote) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{6}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReceiptVote) GetNode() uint32 {
@@ -948,7 +1011,7 @@ type OwnerState struct {
 
 func (x *OwnerState) Reset() {
 	*x = OwnerState{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[7]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1023,7 @@ func (x *OwnerState) String() string {
 func (*OwnerState) ProtoMessage() {}
 
 func (x *OwnerState) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[7]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1036,7 @@ func (x *OwnerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerState.ProtoReflect.Descriptor instead.
 func (*OwnerState) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{7}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OwnerState) GetIncarnation() uint64 {
@@ -1003,7 +1066,7 @@ type VerifyStreamRequest struct {
 
 func (x *VerifyStreamRequest) Reset() {
 	*x = VerifyStreamRequest{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[8]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1078,7 @@ func (x *VerifyStreamRequest) String() string {
 func (*VerifyStreamRequest) ProtoMessage() {}
 
 func (x *VerifyStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[8]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1091,7 @@ func (x *VerifyStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyStreamRequest.ProtoReflect.Descriptor instead.
 func (*VerifyStreamRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{8}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VerifyStreamRequest) GetRequestId() uint64 {
@@ -1066,7 +1129,7 @@ type VerifyStreamResponse struct {
 
 func (x *VerifyStreamResponse) Reset() {
 	*x = VerifyStreamResponse{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[9]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1141,7 @@ func (x *VerifyStreamResponse) String() string {
 func (*VerifyStreamResponse) ProtoMessage() {}
 
 func (x *VerifyStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[9]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1154,7 @@ func (x *VerifyStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyStreamResponse.ProtoReflect.Descriptor instead.
 func (*VerifyStreamResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{9}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VerifyStreamResponse) GetRequestId() uint64 {
@@ -1154,7 +1217,7 @@ type RequestError struct {
 
 func (x *RequestError) Reset() {
 	*x = RequestError{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[10]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1229,7 @@ func (x *RequestError) String() string {
 func (*RequestError) ProtoMessage() {}
 
 func (x *RequestError) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[10]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1242,7 @@ func (x *RequestError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestError.ProtoReflect.Descriptor instead.
 func (*RequestError) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{10}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RequestError) GetCode() string {
@@ -1206,7 +1269,7 @@ type EvidenceStatement struct {
 
 func (x *EvidenceStatement) Reset() {
 	*x = EvidenceStatement{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[11]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1281,7 @@ func (x *EvidenceStatement) String() string {
 func (*EvidenceStatement) ProtoMessage() {}
 
 func (x *EvidenceStatement) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[11]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1294,7 @@ func (x *EvidenceStatement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceStatement.ProtoReflect.Descriptor instead.
 func (*EvidenceStatement) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{11}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EvidenceStatement) GetHeadDigest() []byte {
@@ -1265,7 +1328,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[12]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1340,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[12]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1353,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{12}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Evidence) GetMesh() string {
@@ -1364,7 +1427,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[13]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1439,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[13]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1452,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{13}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListEvidenceRequest) GetPageToken() string {
@@ -1429,7 +1492,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[14]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1504,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[14]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1517,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{14}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Revocation) GetId() string {
@@ -1494,7 +1557,7 @@ type RevocationList struct {
 
 func (x *RevocationList) Reset() {
 	*x = RevocationList{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[15]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1569,7 @@ func (x *RevocationList) String() string {
 func (*RevocationList) ProtoMessage() {}
 
 func (x *RevocationList) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[15]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1582,7 @@ func (x *RevocationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
 func (*RevocationList) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{15}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RevocationList) GetRevocations() []*Revocation {
@@ -1547,7 +1610,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[16]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1622,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[16]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1635,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{16}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
@@ -1621,7 +1684,7 @@ type WatchEvidenceRequest struct {
 
 func (x *WatchEvidenceRequest) Reset() {
 	*x = WatchEvidenceRequest{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[17]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1696,7 @@ func (x *WatchEvidenceRequest) String() string {
 func (*WatchEvidenceRequest) ProtoMessage() {}
 
 func (x *WatchEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[17]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1709,7 @@ func (x *WatchEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*WatchEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{17}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WatchEvidenceRequest) GetResumeToken() string {
@@ -1671,7 +1734,7 @@ type WatchEvidenceResponse struct {
 
 func (x *WatchEvidenceResponse) Reset() {
 	*x = WatchEvidenceResponse{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[18]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1746,7 @@ func (x *WatchEvidenceResponse) String() string {
 func (*WatchEvidenceResponse) ProtoMessage() {}
 
 func (x *WatchEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[18]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1759,7 @@ func (x *WatchEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*WatchEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{18}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchEvidenceResponse) GetEvidence() []*Evidence {
@@ -1731,7 +1794,7 @@ type GetRecordRequest struct {
 
 func (x *GetRecordRequest) Reset() {
 	*x = GetRecordRequest{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[19]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1806,7 @@ func (x *GetRecordRequest) String() string {
 func (*GetRecordRequest) ProtoMessage() {}
 
 func (x *GetRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[19]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1819,7 @@ func (x *GetRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecordRequest.ProtoReflect.Descriptor instead.
 func (*GetRecordRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{19}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetRecordRequest) GetCommittee() string {
@@ -1793,7 +1856,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[20]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1868,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[20]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1881,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{20}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Statement) GetPublicKey() []byte {
@@ -1865,7 +1928,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[21]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +1940,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[21]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +1953,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{21}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Mark) GetHeadDigest() []byte {
@@ -1934,7 +1997,7 @@ type GetRecordResponse struct {
 
 func (x *GetRecordResponse) Reset() {
 	*x = GetRecordResponse{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[22]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2009,7 @@ func (x *GetRecordResponse) String() string {
 func (*GetRecordResponse) ProtoMessage() {}
 
 func (x *GetRecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[22]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2022,7 @@ func (x *GetRecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecordResponse.ProtoReflect.Descriptor instead.
 func (*GetRecordResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{22}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetRecordResponse) GetOwners() []string {
@@ -2010,7 +2073,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[23]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2085,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[23]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2098,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{23}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetTopologyRequest) GetPlacementOffset() uint32 {
@@ -2068,7 +2131,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[24]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2143,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[24]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2156,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{24}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Node) GetId() string {
@@ -2144,7 +2207,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[25]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2219,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[25]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2232,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{25}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Placement) GetCommittee() string {
@@ -2215,7 +2278,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[26]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2227,7 +2290,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[26]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2240,7 +2303,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{26}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetTopologyResponse) GetMesh() string {
@@ -2311,7 +2374,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[27]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2386,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[27]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2336,7 +2399,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{27}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetStatusRequest) GetProbePeers() bool {
@@ -2369,7 +2432,7 @@ type RegistrySummary struct {
 
 func (x *RegistrySummary) Reset() {
 	*x = RegistrySummary{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[28]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2381,7 +2444,7 @@ func (x *RegistrySummary) String() string {
 func (*RegistrySummary) ProtoMessage() {}
 
 func (x *RegistrySummary) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[28]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2394,7 +2457,7 @@ func (x *RegistrySummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrySummary.ProtoReflect.Descriptor instead.
 func (*RegistrySummary) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{28}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RegistrySummary) GetRevokedSignerCount() uint32 {
@@ -2437,7 +2500,7 @@ type DisabledEpoch struct {
 
 func (x *DisabledEpoch) Reset() {
 	*x = DisabledEpoch{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[29]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2512,7 @@ func (x *DisabledEpoch) String() string {
 func (*DisabledEpoch) ProtoMessage() {}
 
 func (x *DisabledEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[29]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2525,7 @@ func (x *DisabledEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DisabledEpoch.ProtoReflect.Descriptor instead.
 func (*DisabledEpoch) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{29}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DisabledEpoch) GetCommittee() string {
@@ -2503,7 +2566,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[30]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2515,7 +2578,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[30]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2528,7 +2591,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{30}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Checkpoint) GetSize() uint64 {
@@ -2625,7 +2688,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[31]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2637,7 +2700,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[31]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2650,7 +2713,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{31}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetStatusResponse) GetNodeId() string {
@@ -2931,7 +2994,7 @@ type Observation struct {
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[32]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2943,7 +3006,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[32]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2956,7 +3019,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{32}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Observation) GetNodeId() string {
@@ -2992,7 +3055,7 @@ type KeyRevocation struct {
 
 func (x *KeyRevocation) Reset() {
 	*x = KeyRevocation{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[33]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3004,7 +3067,7 @@ func (x *KeyRevocation) String() string {
 func (*KeyRevocation) ProtoMessage() {}
 
 func (x *KeyRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[33]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3017,7 +3080,7 @@ func (x *KeyRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRevocation.ProtoReflect.Descriptor instead.
 func (*KeyRevocation) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{33}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *KeyRevocation) GetNodeId() string {
@@ -3060,7 +3123,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[34]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3072,7 +3135,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[34]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3085,7 +3148,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{34}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Usage) GetCpuSeconds() float64 {
@@ -3177,7 +3240,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\x0fshared_ancestor\x18\x04 \x01(\tR\x0esharedAncestor\"r\n" +
 	"\rVerifyRequest\x128\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x16.qcmesh.v1.CertificateR\vcertificate\x12'\n" +
-	"\x0finclude_receipt\x18\x02 \x01(\bR\x0eincludeReceipt\"\xa5\x03\n" +
+	"\x0finclude_receipt\x18\x02 \x01(\bR\x0eincludeReceipt\"\xd2\x03\n" +
 	"\x0eVerifyResponse\x12,\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x12.qcmesh.v1.VerdictR\averdict\x12)\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x11.qcmesh.v1.ReasonR\x06reason\x12\x18\n" +
@@ -3189,7 +3252,12 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\x12history_incomplete\x18\b \x01(\bR\x11historyIncomplete\x12$\n" +
 	"\x0eretry_after_ms\x18\t \x01(\rR\fretryAfterMs\x12,\n" +
 	"\areceipt\x18\n" +
-	" \x01(\v2\x12.qcmesh.v1.ReceiptR\areceipt\"\xdf\x02\n" +
+	" \x01(\v2\x12.qcmesh.v1.ReceiptR\areceipt\x12+\n" +
+	"\x05group\x18\v \x01(\v2\x15.qcmesh.v1.OwnerGroupR\x05group\"K\n" +
+	"\n" +
+	"OwnerGroup\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12-\n" +
+	"\x12unreachable_owners\x18\x02 \x03(\tR\x11unreachableOwners\"\xdf\x02\n" +
 	"\aReceipt\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04mesh\x18\x02 \x01(\tR\x04mesh\x12!\n" +
@@ -3480,7 +3548,7 @@ func file_qcmesh_v1_verifier_proto_rawDescGZIP() []byte {
 }
 
 var file_qcmesh_v1_verifier_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_qcmesh_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_qcmesh_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_qcmesh_v1_verifier_proto_goTypes = []any{
 	(Verdict)(0),                  // 0: qcmesh.v1.Verdict
 	(Reason)(0),                   // 1: qcmesh.v1.Reason
@@ -3491,36 +3559,37 @@ var file_qcmesh_v1_verifier_proto_goTypes = []any{
 	(*Signer)(nil),                // 6: qcmesh.v1.Signer
 	(*VerifyRequest)(nil),         // 7: qcmesh.v1.VerifyRequest
 	(*VerifyResponse)(nil),        // 8: qcmesh.v1.VerifyResponse
-	(*Receipt)(nil),               // 9: qcmesh.v1.Receipt
-	(*ReceiptVote)(nil),           // 10: qcmesh.v1.ReceiptVote
-	(*OwnerState)(nil),            // 11: qcmesh.v1.OwnerState
-	(*VerifyStreamRequest)(nil),   // 12: qcmesh.v1.VerifyStreamRequest
-	(*VerifyStreamResponse)(nil),  // 13: qcmesh.v1.VerifyStreamResponse
-	(*RequestError)(nil),          // 14: qcmesh.v1.RequestError
-	(*EvidenceStatement)(nil),     // 15: qcmesh.v1.EvidenceStatement
-	(*Evidence)(nil),              // 16: qcmesh.v1.Evidence
-	(*ListEvidenceRequest)(nil),   // 17: qcmesh.v1.ListEvidenceRequest
-	(*Revocation)(nil),            // 18: qcmesh.v1.Revocation
-	(*RevocationList)(nil),        // 19: qcmesh.v1.RevocationList
-	(*ListEvidenceResponse)(nil),  // 20: qcmesh.v1.ListEvidenceResponse
-	(*WatchEvidenceRequest)(nil),  // 21: qcmesh.v1.WatchEvidenceRequest
-	(*WatchEvidenceResponse)(nil), // 22: qcmesh.v1.WatchEvidenceResponse
-	(*GetRecordRequest)(nil),      // 23: qcmesh.v1.GetRecordRequest
-	(*Statement)(nil),             // 24: qcmesh.v1.Statement
-	(*Mark)(nil),                  // 25: qcmesh.v1.Mark
-	(*GetRecordResponse)(nil),     // 26: qcmesh.v1.GetRecordResponse
-	(*GetTopologyRequest)(nil),    // 27: qcmesh.v1.GetTopologyRequest
-	(*Node)(nil),                  // 28: qcmesh.v1.Node
-	(*Placement)(nil),             // 29: qcmesh.v1.Placement
-	(*GetTopologyResponse)(nil),   // 30: qcmesh.v1.GetTopologyResponse
-	(*GetStatusRequest)(nil),      // 31: qcmesh.v1.GetStatusRequest
-	(*RegistrySummary)(nil),       // 32: qcmesh.v1.RegistrySummary
-	(*DisabledEpoch)(nil),         // 33: qcmesh.v1.DisabledEpoch
-	(*Checkpoint)(nil),            // 34: qcmesh.v1.Checkpoint
-	(*GetStatusResponse)(nil),     // 35: qcmesh.v1.GetStatusResponse
-	(*Observation)(nil),           // 36: qcmesh.v1.Observation
-	(*KeyRevocation)(nil),         // 37: qcmesh.v1.KeyRevocation
-	(*Usage)(nil),                 // 38: qcmesh.v1.Usage
+	(*OwnerGroup)(nil),            // 9: qcmesh.v1.OwnerGroup
+	(*Receipt)(nil),               // 10: qcmesh.v1.Receipt
+	(*ReceiptVote)(nil),           // 11: qcmesh.v1.ReceiptVote
+	(*OwnerState)(nil),            // 12: qcmesh.v1.OwnerState
+	(*VerifyStreamRequest)(nil),   // 13: qcmesh.v1.VerifyStreamRequest
+	(*VerifyStreamResponse)(nil),  // 14: qcmesh.v1.VerifyStreamResponse
+	(*RequestError)(nil),          // 15: qcmesh.v1.RequestError
+	(*EvidenceStatement)(nil),     // 16: qcmesh.v1.EvidenceStatement
+	(*Evidence)(nil),              // 17: qcmesh.v1.Evidence
+	(*ListEvidenceRequest)(nil),   // 18: qcmesh.v1.ListEvidenceRequest
+	(*Revocation)(nil),            // 19: qcmesh.v1.Revocation
+	(*RevocationList)(nil),        // 20: qcmesh.v1.RevocationList
+	(*ListEvidenceResponse)(nil),  // 21: qcmesh.v1.ListEvidenceResponse
+	(*WatchEvidenceRequest)(nil),  // 22: qcmesh.v1.WatchEvidenceRequest
+	(*WatchEvidenceResponse)(nil), // 23: qcmesh.v1.WatchEvidenceResponse
+	(*GetRecordRequest)(nil),      // 24: qcmesh.v1.GetRecordRequest
+	(*Statement)(nil),             // 25: qcmesh.v1.Statement
+	(*Mark)(nil),                  // 26: qcmesh.v1.Mark
+	(*GetRecordResponse)(nil),     // 27: qcmesh.v1.GetRecordResponse
+	(*GetTopologyRequest)(nil),    // 28: qcmesh.v1.GetTopologyRequest
+	(*Node)(nil),                  // 29: qcmesh.v1.Node
+	(*Placement)(nil),             // 30: qcmesh.v1.Placement
+	(*GetTopologyResponse)(nil),   // 31: qcmesh.v1.GetTopologyResponse
+	(*GetStatusRequest)(nil),      // 32: qcmesh.v1.GetStatusRequest
+	(*RegistrySummary)(nil),       // 33: qcmesh.v1.RegistrySummary
+	(*DisabledEpoch)(nil),         // 34: qcmesh.v1.DisabledEpoch
+	(*Checkpoint)(nil),            // 35: qcmesh.v1.Checkpoint
+	(*GetStatusResponse)(nil),     // 36: qcmesh.v1.GetStatusResponse
+	(*Observation)(nil),           // 37: qcmesh.v1.Observation
+	(*KeyRevocation)(nil),         // 38: qcmesh.v1.KeyRevocation
+	(*Usage)(nil),                 // 39: qcmesh.v1.Usage
 }
 var file_qcmesh_v1_verifier_proto_depIdxs = []int32{
 	4,  // 0: qcmesh.v1.Certificate.signatures:type_name -> qcmesh.v1.Signature
@@ -3529,48 +3598,49 @@ var file_qcmesh_v1_verifier_proto_depIdxs = []int32{
 	0,  // 3: qcmesh.v1.VerifyResponse.verdict:type_name -> qcmesh.v1.Verdict
 	1,  // 4: qcmesh.v1.VerifyResponse.reason:type_name -> qcmesh.v1.Reason
 	6,  // 5: qcmesh.v1.VerifyResponse.signers:type_name -> qcmesh.v1.Signer
-	9,  // 6: qcmesh.v1.VerifyResponse.receipt:type_name -> qcmesh.v1.Receipt
-	10, // 7: qcmesh.v1.Receipt.votes:type_name -> qcmesh.v1.ReceiptVote
-	11, // 8: qcmesh.v1.ReceiptVote.owners:type_name -> qcmesh.v1.OwnerState
-	5,  // 9: qcmesh.v1.VerifyStreamRequest.certificate:type_name -> qcmesh.v1.Certificate
-	8,  // 10: qcmesh.v1.VerifyStreamResponse.response:type_name -> qcmesh.v1.VerifyResponse
-	14, // 11: qcmesh.v1.VerifyStreamResponse.error:type_name -> qcmesh.v1.RequestError
-	15, // 12: qcmesh.v1.Evidence.statements:type_name -> qcmesh.v1.EvidenceStatement
-	3,  // 13: qcmesh.v1.Evidence.state:type_name -> qcmesh.v1.EvidenceState
-	3,  // 14: qcmesh.v1.Revocation.state:type_name -> qcmesh.v1.EvidenceState
-	18, // 15: qcmesh.v1.RevocationList.revocations:type_name -> qcmesh.v1.Revocation
-	16, // 16: qcmesh.v1.ListEvidenceResponse.evidence:type_name -> qcmesh.v1.Evidence
-	19, // 17: qcmesh.v1.ListEvidenceResponse.revocation_list:type_name -> qcmesh.v1.RevocationList
-	16, // 18: qcmesh.v1.WatchEvidenceResponse.evidence:type_name -> qcmesh.v1.Evidence
-	24, // 19: qcmesh.v1.GetRecordResponse.statements:type_name -> qcmesh.v1.Statement
-	25, // 20: qcmesh.v1.GetRecordResponse.marks:type_name -> qcmesh.v1.Mark
-	28, // 21: qcmesh.v1.GetTopologyResponse.nodes:type_name -> qcmesh.v1.Node
-	29, // 22: qcmesh.v1.GetTopologyResponse.placements:type_name -> qcmesh.v1.Placement
-	33, // 23: qcmesh.v1.RegistrySummary.disabled_epochs:type_name -> qcmesh.v1.DisabledEpoch
-	34, // 24: qcmesh.v1.GetStatusResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
-	38, // 25: qcmesh.v1.GetStatusResponse.usage:type_name -> qcmesh.v1.Usage
-	37, // 26: qcmesh.v1.GetStatusResponse.key_revocations:type_name -> qcmesh.v1.KeyRevocation
-	36, // 27: qcmesh.v1.GetStatusResponse.observations:type_name -> qcmesh.v1.Observation
-	32, // 28: qcmesh.v1.GetStatusResponse.registry_summary:type_name -> qcmesh.v1.RegistrySummary
-	7,  // 29: qcmesh.v1.VerifierService.Verify:input_type -> qcmesh.v1.VerifyRequest
-	12, // 30: qcmesh.v1.VerifierService.VerifyStream:input_type -> qcmesh.v1.VerifyStreamRequest
-	17, // 31: qcmesh.v1.VerifierService.ListEvidence:input_type -> qcmesh.v1.ListEvidenceRequest
-	21, // 32: qcmesh.v1.VerifierService.WatchEvidence:input_type -> qcmesh.v1.WatchEvidenceRequest
-	23, // 33: qcmesh.v1.VerifierService.GetRecord:input_type -> qcmesh.v1.GetRecordRequest
-	27, // 34: qcmesh.v1.VerifierService.GetTopology:input_type -> qcmesh.v1.GetTopologyRequest
-	31, // 35: qcmesh.v1.VerifierService.GetStatus:input_type -> qcmesh.v1.GetStatusRequest
-	8,  // 36: qcmesh.v1.VerifierService.Verify:output_type -> qcmesh.v1.VerifyResponse
-	13, // 37: qcmesh.v1.VerifierService.VerifyStream:output_type -> qcmesh.v1.VerifyStreamResponse
-	20, // 38: qcmesh.v1.VerifierService.ListEvidence:output_type -> qcmesh.v1.ListEvidenceResponse
-	22, // 39: qcmesh.v1.VerifierService.WatchEvidence:output_type -> qcmesh.v1.WatchEvidenceResponse
-	26, // 40: qcmesh.v1.VerifierService.GetRecord:output_type -> qcmesh.v1.GetRecordResponse
-	30, // 41: qcmesh.v1.VerifierService.GetTopology:output_type -> qcmesh.v1.GetTopologyResponse
-	35, // 42: qcmesh.v1.VerifierService.GetStatus:output_type -> qcmesh.v1.GetStatusResponse
-	36, // [36:43] is the sub-list for method output_type
-	29, // [29:36] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	10, // 6: qcmesh.v1.VerifyResponse.receipt:type_name -> qcmesh.v1.Receipt
+	9,  // 7: qcmesh.v1.VerifyResponse.group:type_name -> qcmesh.v1.OwnerGroup
+	11, // 8: qcmesh.v1.Receipt.votes:type_name -> qcmesh.v1.ReceiptVote
+	12, // 9: qcmesh.v1.ReceiptVote.owners:type_name -> qcmesh.v1.OwnerState
+	5,  // 10: qcmesh.v1.VerifyStreamRequest.certificate:type_name -> qcmesh.v1.Certificate
+	8,  // 11: qcmesh.v1.VerifyStreamResponse.response:type_name -> qcmesh.v1.VerifyResponse
+	15, // 12: qcmesh.v1.VerifyStreamResponse.error:type_name -> qcmesh.v1.RequestError
+	16, // 13: qcmesh.v1.Evidence.statements:type_name -> qcmesh.v1.EvidenceStatement
+	3,  // 14: qcmesh.v1.Evidence.state:type_name -> qcmesh.v1.EvidenceState
+	3,  // 15: qcmesh.v1.Revocation.state:type_name -> qcmesh.v1.EvidenceState
+	19, // 16: qcmesh.v1.RevocationList.revocations:type_name -> qcmesh.v1.Revocation
+	17, // 17: qcmesh.v1.ListEvidenceResponse.evidence:type_name -> qcmesh.v1.Evidence
+	20, // 18: qcmesh.v1.ListEvidenceResponse.revocation_list:type_name -> qcmesh.v1.RevocationList
+	17, // 19: qcmesh.v1.WatchEvidenceResponse.evidence:type_name -> qcmesh.v1.Evidence
+	25, // 20: qcmesh.v1.GetRecordResponse.statements:type_name -> qcmesh.v1.Statement
+	26, // 21: qcmesh.v1.GetRecordResponse.marks:type_name -> qcmesh.v1.Mark
+	29, // 22: qcmesh.v1.GetTopologyResponse.nodes:type_name -> qcmesh.v1.Node
+	30, // 23: qcmesh.v1.GetTopologyResponse.placements:type_name -> qcmesh.v1.Placement
+	34, // 24: qcmesh.v1.RegistrySummary.disabled_epochs:type_name -> qcmesh.v1.DisabledEpoch
+	35, // 25: qcmesh.v1.GetStatusResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
+	39, // 26: qcmesh.v1.GetStatusResponse.usage:type_name -> qcmesh.v1.Usage
+	38, // 27: qcmesh.v1.GetStatusResponse.key_revocations:type_name -> qcmesh.v1.KeyRevocation
+	37, // 28: qcmesh.v1.GetStatusResponse.observations:type_name -> qcmesh.v1.Observation
+	33, // 29: qcmesh.v1.GetStatusResponse.registry_summary:type_name -> qcmesh.v1.RegistrySummary
+	7,  // 30: qcmesh.v1.VerifierService.Verify:input_type -> qcmesh.v1.VerifyRequest
+	13, // 31: qcmesh.v1.VerifierService.VerifyStream:input_type -> qcmesh.v1.VerifyStreamRequest
+	18, // 32: qcmesh.v1.VerifierService.ListEvidence:input_type -> qcmesh.v1.ListEvidenceRequest
+	22, // 33: qcmesh.v1.VerifierService.WatchEvidence:input_type -> qcmesh.v1.WatchEvidenceRequest
+	24, // 34: qcmesh.v1.VerifierService.GetRecord:input_type -> qcmesh.v1.GetRecordRequest
+	28, // 35: qcmesh.v1.VerifierService.GetTopology:input_type -> qcmesh.v1.GetTopologyRequest
+	32, // 36: qcmesh.v1.VerifierService.GetStatus:input_type -> qcmesh.v1.GetStatusRequest
+	8,  // 37: qcmesh.v1.VerifierService.Verify:output_type -> qcmesh.v1.VerifyResponse
+	14, // 38: qcmesh.v1.VerifierService.VerifyStream:output_type -> qcmesh.v1.VerifyStreamResponse
+	21, // 39: qcmesh.v1.VerifierService.ListEvidence:output_type -> qcmesh.v1.ListEvidenceResponse
+	23, // 40: qcmesh.v1.VerifierService.WatchEvidence:output_type -> qcmesh.v1.WatchEvidenceResponse
+	27, // 41: qcmesh.v1.VerifierService.GetRecord:output_type -> qcmesh.v1.GetRecordResponse
+	31, // 42: qcmesh.v1.VerifierService.GetTopology:output_type -> qcmesh.v1.GetTopologyResponse
+	36, // 43: qcmesh.v1.VerifierService.GetStatus:output_type -> qcmesh.v1.GetStatusResponse
+	37, // [37:44] is the sub-list for method output_type
+	30, // [30:37] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_qcmesh_v1_verifier_proto_init() }
@@ -3578,18 +3648,18 @@ func file_qcmesh_v1_verifier_proto_init() {
 	if File_qcmesh_v1_verifier_proto != nil {
 		return
 	}
-	file_qcmesh_v1_verifier_proto_msgTypes[9].OneofWrappers = []any{
+	file_qcmesh_v1_verifier_proto_msgTypes[10].OneofWrappers = []any{
 		(*VerifyStreamResponse_Response)(nil),
 		(*VerifyStreamResponse_Error)(nil),
 	}
-	file_qcmesh_v1_verifier_proto_msgTypes[16].OneofWrappers = []any{}
+	file_qcmesh_v1_verifier_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcmesh_v1_verifier_proto_rawDesc), len(file_qcmesh_v1_verifier_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
