@@ -711,12 +711,12 @@ func (x *OwnerGroup) GetUnreachableOwners() []string {
 // docs/receipts.md has the signed bytes and the check.
 type Receipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 1.
+	// 2. Version 1 has neither signatures nor added_owner_count.
 	Version uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Mesh    string `protobuf:"bytes,2,opt,name=mesh,proto3" json:"mesh,omitempty"`
 	// 32 bytes.
 	GenesisHash []byte `protobuf:"bytes,3,opt,name=genesis_hash,json=genesisHash,proto3" json:"genesis_hash,omitempty"`
-	// The number of owners in a group.
+	// The number of owners in a group when the votes were signed.
 	Replicas  uint32 `protobuf:"varint,4,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	Committee string `protobuf:"bytes,5,opt,name=committee,proto3" json:"committee,omitempty"`
 	Epoch     uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -727,10 +727,14 @@ type Receipt struct {
 	// The public keys of the counted signers.
 	Signers [][]byte `protobuf:"bytes,10,rep,name=signers,proto3" json:"signers,omitempty"`
 	// The identity that asked.
-	Client        string         `protobuf:"bytes,11,opt,name=client,proto3" json:"client,omitempty"`
-	Votes         []*ReceiptVote `protobuf:"bytes,12,rep,name=votes,proto3" json:"votes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Client string         `protobuf:"bytes,11,opt,name=client,proto3" json:"client,omitempty"`
+	Votes  []*ReceiptVote `protobuf:"bytes,12,rep,name=votes,proto3" json:"votes,omitempty"`
+	// The 64-byte signature of each of signers on the statement.
+	Signatures [][]byte `protobuf:"bytes,13,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	// How many of replicas were added to each group after the mesh's creation.
+	AddedOwnerCount uint32 `protobuf:"varint,14,opt,name=added_owner_count,json=addedOwnerCount,proto3" json:"added_owner_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
@@ -845,6 +849,20 @@ func (x *Receipt) GetVotes() []*ReceiptVote {
 		return x.Votes
 	}
 	return nil
+}
+
+func (x *Receipt) GetSignatures() [][]byte {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
+func (x *Receipt) GetAddedOwnerCount() uint32 {
+	if x != nil {
+		return x.AddedOwnerCount
+	}
+	return 0
 }
 
 // ReceiptVote is one owner's signed vote.
@@ -2362,6 +2380,191 @@ func (x *GetTopologyResponse) GetRetiredGroups() []uint32 {
 	return nil
 }
 
+type ExportRegistryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartIndex    uint64                 `protobuf:"varint,1,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportRegistryRequest) Reset() {
+	*x = ExportRegistryRequest{}
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportRegistryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportRegistryRequest) ProtoMessage() {}
+
+func (x *ExportRegistryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportRegistryRequest.ProtoReflect.Descriptor instead.
+func (*ExportRegistryRequest) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ExportRegistryRequest) GetStartIndex() uint64 {
+	if x != nil {
+		return x.StartIndex
+	}
+	return 0
+}
+
+type ExportRegistryResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Genesis *Genesis               `protobuf:"bytes,1,opt,name=genesis,proto3" json:"genesis,omitempty"`
+	// The entries from start_index on, at most 2 MiB.
+	Entries [][]byte `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The whole log.
+	Checkpoint    *Checkpoint `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportRegistryResponse) Reset() {
+	*x = ExportRegistryResponse{}
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportRegistryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportRegistryResponse) ProtoMessage() {}
+
+func (x *ExportRegistryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportRegistryResponse.ProtoReflect.Descriptor instead.
+func (*ExportRegistryResponse) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *ExportRegistryResponse) GetGenesis() *Genesis {
+	if x != nil {
+		return x.Genesis
+	}
+	return nil
+}
+
+func (x *ExportRegistryResponse) GetEntries() [][]byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *ExportRegistryResponse) GetCheckpoint() *Checkpoint {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+// Genesis is what the registry log's hash chain starts from. It never changes.
+type Genesis struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Mesh  string                 `protobuf:"bytes,1,opt,name=mesh,proto3" json:"mesh,omitempty"`
+	// The first authority key.
+	AuthorityPublicKey []byte `protobuf:"bytes,2,opt,name=authority_public_key,json=authorityPublicKey,proto3" json:"authority_public_key,omitempty"`
+	// The first recovery key, or 32 zero bytes if the mesh was created without one.
+	RecoveryPublicKey []byte `protobuf:"bytes,3,opt,name=recovery_public_key,json=recoveryPublicKey,proto3" json:"recovery_public_key,omitempty"`
+	Replicas          uint32 `protobuf:"varint,4,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	GroupCount        uint32 `protobuf:"varint,5,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Genesis) Reset() {
+	*x = Genesis{}
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Genesis) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Genesis) ProtoMessage() {}
+
+func (x *Genesis) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
+func (*Genesis) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Genesis) GetMesh() string {
+	if x != nil {
+		return x.Mesh
+	}
+	return ""
+}
+
+func (x *Genesis) GetAuthorityPublicKey() []byte {
+	if x != nil {
+		return x.AuthorityPublicKey
+	}
+	return nil
+}
+
+func (x *Genesis) GetRecoveryPublicKey() []byte {
+	if x != nil {
+		return x.RecoveryPublicKey
+	}
+	return nil
+}
+
+func (x *Genesis) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
+func (x *Genesis) GetGroupCount() uint32 {
+	if x != nil {
+		return x.GroupCount
+	}
+	return 0
+}
+
 type GetStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Makes unresponsive_peers list the owners that send nothing within 2 s of a probe.
@@ -2374,7 +2577,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[28]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2386,7 +2589,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[28]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2399,7 +2602,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{28}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetStatusRequest) GetProbePeers() bool {
@@ -2432,7 +2635,7 @@ type RegistrySummary struct {
 
 func (x *RegistrySummary) Reset() {
 	*x = RegistrySummary{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[29]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2647,7 @@ func (x *RegistrySummary) String() string {
 func (*RegistrySummary) ProtoMessage() {}
 
 func (x *RegistrySummary) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[29]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2660,7 @@ func (x *RegistrySummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrySummary.ProtoReflect.Descriptor instead.
 func (*RegistrySummary) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{29}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RegistrySummary) GetRevokedSignerCount() uint32 {
@@ -2500,7 +2703,7 @@ type DisabledEpoch struct {
 
 func (x *DisabledEpoch) Reset() {
 	*x = DisabledEpoch{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[30]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2715,7 @@ func (x *DisabledEpoch) String() string {
 func (*DisabledEpoch) ProtoMessage() {}
 
 func (x *DisabledEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[30]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2728,7 @@ func (x *DisabledEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DisabledEpoch.ProtoReflect.Descriptor instead.
 func (*DisabledEpoch) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{30}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DisabledEpoch) GetCommittee() string {
@@ -2566,7 +2769,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[31]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2781,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[31]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2794,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{31}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Checkpoint) GetSize() uint64 {
@@ -2688,7 +2891,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[32]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2700,7 +2903,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[32]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2713,7 +2916,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{32}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetStatusResponse) GetNodeId() string {
@@ -2994,7 +3197,7 @@ type Observation struct {
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[33]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3006,7 +3209,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[33]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3019,7 +3222,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{33}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Observation) GetNodeId() string {
@@ -3055,7 +3258,7 @@ type KeyRevocation struct {
 
 func (x *KeyRevocation) Reset() {
 	*x = KeyRevocation{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[34]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3067,7 +3270,7 @@ func (x *KeyRevocation) String() string {
 func (*KeyRevocation) ProtoMessage() {}
 
 func (x *KeyRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[34]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3080,7 +3283,7 @@ func (x *KeyRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRevocation.ProtoReflect.Descriptor instead.
 func (*KeyRevocation) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{34}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *KeyRevocation) GetNodeId() string {
@@ -3123,7 +3326,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[35]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3135,7 +3338,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[35]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3148,7 +3351,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{35}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Usage) GetCpuSeconds() float64 {
@@ -3257,7 +3460,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"OwnerGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12-\n" +
-	"\x12unreachable_owners\x18\x02 \x03(\tR\x11unreachableOwners\"\xdf\x02\n" +
+	"\x12unreachable_owners\x18\x02 \x03(\tR\x11unreachableOwners\"\xab\x03\n" +
 	"\aReceipt\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04mesh\x18\x02 \x01(\tR\x04mesh\x12!\n" +
@@ -3272,7 +3475,11 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\asigners\x18\n" +
 	" \x03(\fR\asigners\x12\x16\n" +
 	"\x06client\x18\v \x01(\tR\x06client\x12,\n" +
-	"\x05votes\x18\f \x03(\v2\x16.qcmesh.v1.ReceiptVoteR\x05votes\"\xc4\x03\n" +
+	"\x05votes\x18\f \x03(\v2\x16.qcmesh.v1.ReceiptVoteR\x05votes\x12\x1e\n" +
+	"\n" +
+	"signatures\x18\r \x03(\fR\n" +
+	"signatures\x12*\n" +
+	"\x11added_owner_count\x18\x0e \x01(\rR\x0faddedOwnerCount\"\xc4\x03\n" +
 	"\vReceiptVote\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
 	"\x0ekey_generation\x18\x02 \x01(\x04R\rkeyGeneration\x12 \n" +
@@ -3408,7 +3615,23 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\x15next_placement_offset\x18\x06 \x01(\rR\x13nextPlacementOffset\x12\x1f\n" +
 	"\vepoch_count\x18\a \x01(\rR\n" +
 	"epochCount\x12%\n" +
-	"\x0eretired_groups\x18\x14 \x03(\rR\rretiredGroups\"b\n" +
+	"\x0eretired_groups\x18\x14 \x03(\rR\rretiredGroups\"8\n" +
+	"\x15ExportRegistryRequest\x12\x1f\n" +
+	"\vstart_index\x18\x01 \x01(\x04R\n" +
+	"startIndex\"\x97\x01\n" +
+	"\x16ExportRegistryResponse\x12,\n" +
+	"\agenesis\x18\x01 \x01(\v2\x12.qcmesh.v1.GenesisR\agenesis\x12\x18\n" +
+	"\aentries\x18\x02 \x03(\fR\aentries\x125\n" +
+	"\n" +
+	"checkpoint\x18\x03 \x01(\v2\x15.qcmesh.v1.CheckpointR\n" +
+	"checkpoint\"\xbc\x01\n" +
+	"\aGenesis\x12\x12\n" +
+	"\x04mesh\x18\x01 \x01(\tR\x04mesh\x120\n" +
+	"\x14authority_public_key\x18\x02 \x01(\fR\x12authorityPublicKey\x12.\n" +
+	"\x13recovery_public_key\x18\x03 \x01(\fR\x11recoveryPublicKey\x12\x1a\n" +
+	"\breplicas\x18\x04 \x01(\rR\breplicas\x12\x1f\n" +
+	"\vgroup_count\x18\x05 \x01(\rR\n" +
+	"groupCount\"b\n" +
 	"\x10GetStatusRequest\x12\x1f\n" +
 	"\vprobe_peers\x18\x01 \x01(\bR\n" +
 	"probePeers\x12-\n" +
@@ -3525,14 +3748,15 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\rEvidenceState\x12\x1e\n" +
 	"\x1aEVIDENCE_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16EVIDENCE_STATE_PENDING\x10\x01\x12\x19\n" +
-	"\x15EVIDENCE_STATE_STORED\x10\x022\xaa\x04\n" +
+	"\x15EVIDENCE_STATE_STORED\x10\x022\x81\x05\n" +
 	"\x0fVerifierService\x12=\n" +
 	"\x06Verify\x12\x18.qcmesh.v1.VerifyRequest\x1a\x19.qcmesh.v1.VerifyResponse\x12S\n" +
 	"\fVerifyStream\x12\x1e.qcmesh.v1.VerifyStreamRequest\x1a\x1f.qcmesh.v1.VerifyStreamResponse(\x010\x01\x12O\n" +
 	"\fListEvidence\x12\x1e.qcmesh.v1.ListEvidenceRequest\x1a\x1f.qcmesh.v1.ListEvidenceResponse\x12T\n" +
 	"\rWatchEvidence\x12\x1f.qcmesh.v1.WatchEvidenceRequest\x1a .qcmesh.v1.WatchEvidenceResponse0\x01\x12F\n" +
 	"\tGetRecord\x12\x1b.qcmesh.v1.GetRecordRequest\x1a\x1c.qcmesh.v1.GetRecordResponse\x12L\n" +
-	"\vGetTopology\x12\x1d.qcmesh.v1.GetTopologyRequest\x1a\x1e.qcmesh.v1.GetTopologyResponse\x12F\n" +
+	"\vGetTopology\x12\x1d.qcmesh.v1.GetTopologyRequest\x1a\x1e.qcmesh.v1.GetTopologyResponse\x12U\n" +
+	"\x0eExportRegistry\x12 .qcmesh.v1.ExportRegistryRequest\x1a!.qcmesh.v1.ExportRegistryResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.qcmesh.v1.GetStatusRequest\x1a\x1c.qcmesh.v1.GetStatusResponseB5Z3github.com/wilhaven/qcmesh/proto/qcmesh/v1;qcmeshv1b\x06proto3"
 
 var (
@@ -3548,48 +3772,51 @@ func file_qcmesh_v1_verifier_proto_rawDescGZIP() []byte {
 }
 
 var file_qcmesh_v1_verifier_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_qcmesh_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_qcmesh_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_qcmesh_v1_verifier_proto_goTypes = []any{
-	(Verdict)(0),                  // 0: qcmesh.v1.Verdict
-	(Reason)(0),                   // 1: qcmesh.v1.Reason
-	(SignerStatus)(0),             // 2: qcmesh.v1.SignerStatus
-	(EvidenceState)(0),            // 3: qcmesh.v1.EvidenceState
-	(*Signature)(nil),             // 4: qcmesh.v1.Signature
-	(*Certificate)(nil),           // 5: qcmesh.v1.Certificate
-	(*Signer)(nil),                // 6: qcmesh.v1.Signer
-	(*VerifyRequest)(nil),         // 7: qcmesh.v1.VerifyRequest
-	(*VerifyResponse)(nil),        // 8: qcmesh.v1.VerifyResponse
-	(*OwnerGroup)(nil),            // 9: qcmesh.v1.OwnerGroup
-	(*Receipt)(nil),               // 10: qcmesh.v1.Receipt
-	(*ReceiptVote)(nil),           // 11: qcmesh.v1.ReceiptVote
-	(*OwnerState)(nil),            // 12: qcmesh.v1.OwnerState
-	(*VerifyStreamRequest)(nil),   // 13: qcmesh.v1.VerifyStreamRequest
-	(*VerifyStreamResponse)(nil),  // 14: qcmesh.v1.VerifyStreamResponse
-	(*RequestError)(nil),          // 15: qcmesh.v1.RequestError
-	(*EvidenceStatement)(nil),     // 16: qcmesh.v1.EvidenceStatement
-	(*Evidence)(nil),              // 17: qcmesh.v1.Evidence
-	(*ListEvidenceRequest)(nil),   // 18: qcmesh.v1.ListEvidenceRequest
-	(*Revocation)(nil),            // 19: qcmesh.v1.Revocation
-	(*RevocationList)(nil),        // 20: qcmesh.v1.RevocationList
-	(*ListEvidenceResponse)(nil),  // 21: qcmesh.v1.ListEvidenceResponse
-	(*WatchEvidenceRequest)(nil),  // 22: qcmesh.v1.WatchEvidenceRequest
-	(*WatchEvidenceResponse)(nil), // 23: qcmesh.v1.WatchEvidenceResponse
-	(*GetRecordRequest)(nil),      // 24: qcmesh.v1.GetRecordRequest
-	(*Statement)(nil),             // 25: qcmesh.v1.Statement
-	(*Mark)(nil),                  // 26: qcmesh.v1.Mark
-	(*GetRecordResponse)(nil),     // 27: qcmesh.v1.GetRecordResponse
-	(*GetTopologyRequest)(nil),    // 28: qcmesh.v1.GetTopologyRequest
-	(*Node)(nil),                  // 29: qcmesh.v1.Node
-	(*Placement)(nil),             // 30: qcmesh.v1.Placement
-	(*GetTopologyResponse)(nil),   // 31: qcmesh.v1.GetTopologyResponse
-	(*GetStatusRequest)(nil),      // 32: qcmesh.v1.GetStatusRequest
-	(*RegistrySummary)(nil),       // 33: qcmesh.v1.RegistrySummary
-	(*DisabledEpoch)(nil),         // 34: qcmesh.v1.DisabledEpoch
-	(*Checkpoint)(nil),            // 35: qcmesh.v1.Checkpoint
-	(*GetStatusResponse)(nil),     // 36: qcmesh.v1.GetStatusResponse
-	(*Observation)(nil),           // 37: qcmesh.v1.Observation
-	(*KeyRevocation)(nil),         // 38: qcmesh.v1.KeyRevocation
-	(*Usage)(nil),                 // 39: qcmesh.v1.Usage
+	(Verdict)(0),                   // 0: qcmesh.v1.Verdict
+	(Reason)(0),                    // 1: qcmesh.v1.Reason
+	(SignerStatus)(0),              // 2: qcmesh.v1.SignerStatus
+	(EvidenceState)(0),             // 3: qcmesh.v1.EvidenceState
+	(*Signature)(nil),              // 4: qcmesh.v1.Signature
+	(*Certificate)(nil),            // 5: qcmesh.v1.Certificate
+	(*Signer)(nil),                 // 6: qcmesh.v1.Signer
+	(*VerifyRequest)(nil),          // 7: qcmesh.v1.VerifyRequest
+	(*VerifyResponse)(nil),         // 8: qcmesh.v1.VerifyResponse
+	(*OwnerGroup)(nil),             // 9: qcmesh.v1.OwnerGroup
+	(*Receipt)(nil),                // 10: qcmesh.v1.Receipt
+	(*ReceiptVote)(nil),            // 11: qcmesh.v1.ReceiptVote
+	(*OwnerState)(nil),             // 12: qcmesh.v1.OwnerState
+	(*VerifyStreamRequest)(nil),    // 13: qcmesh.v1.VerifyStreamRequest
+	(*VerifyStreamResponse)(nil),   // 14: qcmesh.v1.VerifyStreamResponse
+	(*RequestError)(nil),           // 15: qcmesh.v1.RequestError
+	(*EvidenceStatement)(nil),      // 16: qcmesh.v1.EvidenceStatement
+	(*Evidence)(nil),               // 17: qcmesh.v1.Evidence
+	(*ListEvidenceRequest)(nil),    // 18: qcmesh.v1.ListEvidenceRequest
+	(*Revocation)(nil),             // 19: qcmesh.v1.Revocation
+	(*RevocationList)(nil),         // 20: qcmesh.v1.RevocationList
+	(*ListEvidenceResponse)(nil),   // 21: qcmesh.v1.ListEvidenceResponse
+	(*WatchEvidenceRequest)(nil),   // 22: qcmesh.v1.WatchEvidenceRequest
+	(*WatchEvidenceResponse)(nil),  // 23: qcmesh.v1.WatchEvidenceResponse
+	(*GetRecordRequest)(nil),       // 24: qcmesh.v1.GetRecordRequest
+	(*Statement)(nil),              // 25: qcmesh.v1.Statement
+	(*Mark)(nil),                   // 26: qcmesh.v1.Mark
+	(*GetRecordResponse)(nil),      // 27: qcmesh.v1.GetRecordResponse
+	(*GetTopologyRequest)(nil),     // 28: qcmesh.v1.GetTopologyRequest
+	(*Node)(nil),                   // 29: qcmesh.v1.Node
+	(*Placement)(nil),              // 30: qcmesh.v1.Placement
+	(*GetTopologyResponse)(nil),    // 31: qcmesh.v1.GetTopologyResponse
+	(*ExportRegistryRequest)(nil),  // 32: qcmesh.v1.ExportRegistryRequest
+	(*ExportRegistryResponse)(nil), // 33: qcmesh.v1.ExportRegistryResponse
+	(*Genesis)(nil),                // 34: qcmesh.v1.Genesis
+	(*GetStatusRequest)(nil),       // 35: qcmesh.v1.GetStatusRequest
+	(*RegistrySummary)(nil),        // 36: qcmesh.v1.RegistrySummary
+	(*DisabledEpoch)(nil),          // 37: qcmesh.v1.DisabledEpoch
+	(*Checkpoint)(nil),             // 38: qcmesh.v1.Checkpoint
+	(*GetStatusResponse)(nil),      // 39: qcmesh.v1.GetStatusResponse
+	(*Observation)(nil),            // 40: qcmesh.v1.Observation
+	(*KeyRevocation)(nil),          // 41: qcmesh.v1.KeyRevocation
+	(*Usage)(nil),                  // 42: qcmesh.v1.Usage
 }
 var file_qcmesh_v1_verifier_proto_depIdxs = []int32{
 	4,  // 0: qcmesh.v1.Certificate.signatures:type_name -> qcmesh.v1.Signature
@@ -3616,31 +3843,35 @@ var file_qcmesh_v1_verifier_proto_depIdxs = []int32{
 	26, // 21: qcmesh.v1.GetRecordResponse.marks:type_name -> qcmesh.v1.Mark
 	29, // 22: qcmesh.v1.GetTopologyResponse.nodes:type_name -> qcmesh.v1.Node
 	30, // 23: qcmesh.v1.GetTopologyResponse.placements:type_name -> qcmesh.v1.Placement
-	34, // 24: qcmesh.v1.RegistrySummary.disabled_epochs:type_name -> qcmesh.v1.DisabledEpoch
-	35, // 25: qcmesh.v1.GetStatusResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
-	39, // 26: qcmesh.v1.GetStatusResponse.usage:type_name -> qcmesh.v1.Usage
-	38, // 27: qcmesh.v1.GetStatusResponse.key_revocations:type_name -> qcmesh.v1.KeyRevocation
-	37, // 28: qcmesh.v1.GetStatusResponse.observations:type_name -> qcmesh.v1.Observation
-	33, // 29: qcmesh.v1.GetStatusResponse.registry_summary:type_name -> qcmesh.v1.RegistrySummary
-	7,  // 30: qcmesh.v1.VerifierService.Verify:input_type -> qcmesh.v1.VerifyRequest
-	13, // 31: qcmesh.v1.VerifierService.VerifyStream:input_type -> qcmesh.v1.VerifyStreamRequest
-	18, // 32: qcmesh.v1.VerifierService.ListEvidence:input_type -> qcmesh.v1.ListEvidenceRequest
-	22, // 33: qcmesh.v1.VerifierService.WatchEvidence:input_type -> qcmesh.v1.WatchEvidenceRequest
-	24, // 34: qcmesh.v1.VerifierService.GetRecord:input_type -> qcmesh.v1.GetRecordRequest
-	28, // 35: qcmesh.v1.VerifierService.GetTopology:input_type -> qcmesh.v1.GetTopologyRequest
-	32, // 36: qcmesh.v1.VerifierService.GetStatus:input_type -> qcmesh.v1.GetStatusRequest
-	8,  // 37: qcmesh.v1.VerifierService.Verify:output_type -> qcmesh.v1.VerifyResponse
-	14, // 38: qcmesh.v1.VerifierService.VerifyStream:output_type -> qcmesh.v1.VerifyStreamResponse
-	21, // 39: qcmesh.v1.VerifierService.ListEvidence:output_type -> qcmesh.v1.ListEvidenceResponse
-	23, // 40: qcmesh.v1.VerifierService.WatchEvidence:output_type -> qcmesh.v1.WatchEvidenceResponse
-	27, // 41: qcmesh.v1.VerifierService.GetRecord:output_type -> qcmesh.v1.GetRecordResponse
-	31, // 42: qcmesh.v1.VerifierService.GetTopology:output_type -> qcmesh.v1.GetTopologyResponse
-	36, // 43: qcmesh.v1.VerifierService.GetStatus:output_type -> qcmesh.v1.GetStatusResponse
-	37, // [37:44] is the sub-list for method output_type
-	30, // [30:37] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	34, // 24: qcmesh.v1.ExportRegistryResponse.genesis:type_name -> qcmesh.v1.Genesis
+	38, // 25: qcmesh.v1.ExportRegistryResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
+	37, // 26: qcmesh.v1.RegistrySummary.disabled_epochs:type_name -> qcmesh.v1.DisabledEpoch
+	38, // 27: qcmesh.v1.GetStatusResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
+	42, // 28: qcmesh.v1.GetStatusResponse.usage:type_name -> qcmesh.v1.Usage
+	41, // 29: qcmesh.v1.GetStatusResponse.key_revocations:type_name -> qcmesh.v1.KeyRevocation
+	40, // 30: qcmesh.v1.GetStatusResponse.observations:type_name -> qcmesh.v1.Observation
+	36, // 31: qcmesh.v1.GetStatusResponse.registry_summary:type_name -> qcmesh.v1.RegistrySummary
+	7,  // 32: qcmesh.v1.VerifierService.Verify:input_type -> qcmesh.v1.VerifyRequest
+	13, // 33: qcmesh.v1.VerifierService.VerifyStream:input_type -> qcmesh.v1.VerifyStreamRequest
+	18, // 34: qcmesh.v1.VerifierService.ListEvidence:input_type -> qcmesh.v1.ListEvidenceRequest
+	22, // 35: qcmesh.v1.VerifierService.WatchEvidence:input_type -> qcmesh.v1.WatchEvidenceRequest
+	24, // 36: qcmesh.v1.VerifierService.GetRecord:input_type -> qcmesh.v1.GetRecordRequest
+	28, // 37: qcmesh.v1.VerifierService.GetTopology:input_type -> qcmesh.v1.GetTopologyRequest
+	32, // 38: qcmesh.v1.VerifierService.ExportRegistry:input_type -> qcmesh.v1.ExportRegistryRequest
+	35, // 39: qcmesh.v1.VerifierService.GetStatus:input_type -> qcmesh.v1.GetStatusRequest
+	8,  // 40: qcmesh.v1.VerifierService.Verify:output_type -> qcmesh.v1.VerifyResponse
+	14, // 41: qcmesh.v1.VerifierService.VerifyStream:output_type -> qcmesh.v1.VerifyStreamResponse
+	21, // 42: qcmesh.v1.VerifierService.ListEvidence:output_type -> qcmesh.v1.ListEvidenceResponse
+	23, // 43: qcmesh.v1.VerifierService.WatchEvidence:output_type -> qcmesh.v1.WatchEvidenceResponse
+	27, // 44: qcmesh.v1.VerifierService.GetRecord:output_type -> qcmesh.v1.GetRecordResponse
+	31, // 45: qcmesh.v1.VerifierService.GetTopology:output_type -> qcmesh.v1.GetTopologyResponse
+	33, // 46: qcmesh.v1.VerifierService.ExportRegistry:output_type -> qcmesh.v1.ExportRegistryResponse
+	39, // 47: qcmesh.v1.VerifierService.GetStatus:output_type -> qcmesh.v1.GetStatusResponse
+	40, // [40:48] is the sub-list for method output_type
+	32, // [32:40] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_qcmesh_v1_verifier_proto_init() }
@@ -3659,7 +3890,7 @@ func file_qcmesh_v1_verifier_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcmesh_v1_verifier_proto_rawDesc), len(file_qcmesh_v1_verifier_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   36,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
