@@ -154,7 +154,9 @@ func newOSFile(file *os.File) (osFile, error) {
 	return osFile{file, committhread.FileID{Device: status.Dev, Inode: status.Ino}}, nil
 }
 
-func openPath(path string, flags int) (*os.File, error) { return fileowner.OpenFile(path, flags, 0o600) }
+func openPath(path string, flags int) (*os.File, error) {
+	return fileowner.OpenFile(path, flags, 0o600)
+}
 
 func openOSFile(path string, flags int) (File, error) {
 	// An access time update can make a read wait for the file system's journal.
