@@ -134,6 +134,8 @@ Bugs:
 
 Decisions:
 
+- [Explaining a certificate, and diagnosing an outage](decisions/explain-and-outage-diagnosis.md)
+- [Root, fresh volumes, HAProxy and `load` on a mesh in use](decisions/ordinary-mistakes.md)
 - [Peers are admitted by an allow list](decisions/allow-list.md)
 - [Package layout](decisions/layout.md)
 - [Operations commands](decisions/operations-commands.md)
@@ -213,6 +215,7 @@ Decisions:
 
 - [A gateway's address must be closed to other local users](decisions/gateway-local-users.md)
 - [The gateway](decisions/gateway.md)
+- [Metrics and readiness on the client's side](decisions/client-metrics.md)
 
 Bugs:
 

@@ -43,7 +43,7 @@ func (b *backend) Submit(ctx context.Context, request *api.Request) {
 			return
 		}
 		if err != nil {
-			result = new(certificate.NewHold(certificate.ReasonNoMajority))
+			result = collector.ConvertToHold(err)
 		}
 		b.metrics.observeResult(result, time.Since(arrival))
 		if result.Verdict == certificate.VerdictHold {
@@ -62,8 +62,8 @@ func (b *backend) Submit(ctx context.Context, request *api.Request) {
 // cause is set if no verifier answered, and may be an expired TLS certificate.
 func (b *backend) logHold(key certificate.Key, hold *certificate.Result, cause error) {
 	attributes := []any{"committee", key.Committee, "epoch", key.Epoch, "round", key.Round}
-	if stripes := b.directory.FindStripes(key); stripes != nil {
-		attributes = append(attributes, "group", stripes.Locate(key))
+	if hold.Group != nil {
+		attributes = append(attributes, "group", hold.Group.ID, "unreachableOwners", hold.Group.UnreachableOwners)
 	}
 	if cause != nil {
 		attributes = append(attributes, "error", cause)

@@ -72,8 +72,8 @@ func TestGatewayCountsAndLogsHoldsWithThreeOwnersDead(t *testing.T) {
 	waitForPage(t, url+"/healthz", http.StatusOK)
 	meshtest.WaitUntil(t, func() error {
 		lines := gateway.ListLogLines("responding with a hold: no_majority")
-		if len(lines) == 0 || len(lines) >= callCount || !strings.Contains(strings.Join(lines, "\n"), `"group":0`) {
-			return fmt.Errorf("the log has %d holds, expected fewer than %d that name the group: %v", len(lines), callCount, lines)
+		if len(lines) == 0 || len(lines) >= callCount || !strings.Contains(strings.Join(lines, "\n"), `"group":0,"unreachableOwners":["node-3","node-4","node-5"]`) {
+			return fmt.Errorf("the log has %d holds, expected fewer than %d that name the dead owners: %v", len(lines), callCount, lines)
 		}
 		return nil
 	})

@@ -2,6 +2,7 @@ package operations
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -26,7 +27,11 @@ func TestCommandsDescribeAMeshWithoutGroup0(t *testing.T) {
 	accepted := meshtest.SignFirst(eur, decidedRound)
 	mesh.RequireReason(accepted, certificate.ReasonQuorumMet)
 	mesh.WaitForMarks(accepted)
+	clientOnly := t.TempDir()
+	meshtest.RequireNoError(t, os.CopyFS(meshdirectory.GetClientDirectory(clientOnly), os.DirFS(meshdirectory.GetClientDirectory(mesh.Directory))))
+	meshtest.RunCommand(t, exitSuccess, "explain", writeCertificate(t, accepted), "--directory", clientOnly).RequireText("would accept")
 	mesh.KillNodes(0, 1, 2)
+	meshtest.RunCommand(t, exitSuccess, "explain", writeCertificate(t, meshtest.SignFirst(eur, heldRound)), "--directory", clientOnly).RequireText("would hold", "Start node-0")
 
 	mesh.RunCommand(exitSuccess, "topology").RequireText("Group 0: active, 1 committee epochs", "node-5", "uses the registry log of node-")
 	waitForExplanation(t, mesh, meshtest.SignFirst(eur, heldRound), certificate.ReasonNoMajority,
@@ -47,7 +52,7 @@ func TestCommandsDescribeAMeshWithoutGroup0(t *testing.T) {
 
 	mesh.KillNodes(3, 4, 5)
 	mesh.RunCommand(exitSuccess, "topology").RequireText("Group 1: state and committee epochs unknown", "node-5", "no node answers")
-	waitForExplanation(t, mesh, accepted, certificate.ReasonNoMajority, "No node returns the registry")
+	waitForExplanation(t, mesh, accepted, certificate.ReasonNoMajority, "No group has a ready majority")
 }
 
 func TestPendingSealNamesTheGroupThatItWaitsFor(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/wilhaven/qcmesh/internal/base/fileowner"
 	"github.com/wilhaven/qcmesh/internal/storage/committhread"
 )
 
@@ -35,7 +36,7 @@ type CommitCounter struct {
 
 // Open creates the file in directory if it is missing. The caller must hold the lock of directory.
 func (c *CommitCounter) Open(directory string) error {
-	file, err := os.OpenFile(filepath.Join(directory, counterFileName), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := fileowner.OpenFile(filepath.Join(directory, counterFileName), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}

@@ -2,7 +2,9 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
@@ -31,8 +33,14 @@ func (a *Admin) FetchKeyView(ctx context.Context, key certificate.Key) (*KeyView
 	if view.Status.Registry == SplitView {
 		return view, nil
 	}
-	if view.Log, err = a.fetchAvailableLog(ctx, statuses, a.fetchState); err != nil || view.Log.State == nil {
-		return view, err
+	if view.Log, err = a.fetchAvailableLog(ctx, statuses, a.fetchState); err != nil {
+		return nil, err
+	}
+	if view.Log.State == nil {
+		if slices.ContainsFunc(view.Status.Groups, func(group GroupStatus) bool { return group.Health != Unavailable }) {
+			return nil, errors.New(view.Log.Warning) // The key's group may be one that decides.
+		}
+		return view, nil
 	}
 	if view.Epoch = view.Log.State.FindEpoch(key.Committee, key.Epoch); view.Epoch == nil {
 		return view, nil

@@ -3,37 +3,54 @@ package admin
 import (
 	"context"
 	"encoding/base64"
+	"fmt"
+	"math"
 
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/registryexport"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
 // OpenReader is Open for operations that sign nothing. Without an admin directory it uses the
 // client directory, which must be an auditor's or an administrator's, and keeps no journal.
 func OpenReader(ctx context.Context, meshDirectory string, options Options) (*Admin, error) {
-	return openReader(ctx, meshDirectory, options, true)
-}
-
-// OpenStatusReader is OpenReader for a diagnosis, which must also describe a mesh without a majority.
-func OpenStatusReader(ctx context.Context, meshDirectory string, options Options) (*Admin, error) {
-	return openReader(ctx, meshDirectory, options, false)
-}
-
-func openReader(ctx context.Context, meshDirectory string, options Options, needsMajority bool) (*Admin, error) {
 	if meshdirectory.HasAdminDirectory(meshDirectory) {
-		return openAdminReader(ctx, meshDirectory, options, needsMajority)
+		return openAdminReader(ctx, meshDirectory, options, true)
 	}
 	mesh, err := meshdirectory.LoadReaderMesh(meshDirectory)
 	if err != nil {
 		return nil, err
 	}
-	observer, err := openObserver(ctx, meshDirectory, options, needsMajority)
+	observer, err := OpenObserver(ctx, meshDirectory, options)
 	if err != nil {
 		return nil, err
 	}
 	mesh.AddressBook.Nodes = observer.addresses
 	return &Admin{Observer: *observer, mesh: mesh, isReader: true}, nil
+}
+
+// OpenStatusReader is OpenReader for a diagnosis, which must also work without a majority, and with any identity.
+func OpenStatusReader(ctx context.Context, meshDirectory string, options Options) (*Admin, error) {
+	if meshdirectory.HasAdminDirectory(meshDirectory) {
+		return openAdminReader(ctx, meshDirectory, options, false)
+	}
+	observer, err := OpenStatusObserver(ctx, meshDirectory, options)
+	if err != nil {
+		return nil, err
+	}
+	if mesh, err := meshdirectory.LoadReaderMesh(meshDirectory); err == nil {
+		return &Admin{Observer: *observer, mesh: mesh, isReader: true}, nil
+	}
+	// Only the directory of an auditor or an administrator has the genesis.
+	page, err := callAny(ctx, observer, observer.listNodes(), nodeClient.ExportRegistry, &qcmeshv1.ExportRegistryRequest{StartIndex: math.MaxUint64, Local: true})
+	if err != nil {
+		return nil, fmt.Errorf("read the mesh's genesis: %w", err)
+	}
+	genesis, err := registryexport.ConvertGenesis(page.Genesis)
+	mesh := &meshdirectory.Mesh{Directory: meshDirectory, Authority: authority.Signer{Mesh: genesis.Anchor.Mesh}, Genesis: genesis}
+	return &Admin{Observer: *observer, mesh: mesh, isReader: true, isClient: true}, err
 }
 
 // openAdminReader is Open that, with needsMajority, also learns the revocations which the admin directory lacks.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
@@ -82,7 +83,7 @@ func (a *Admin) syncWithJournal(ctx context.Context, state *registry.State) ([]s
 
 // syncRegistry appends the entries that state lacks.
 func (a *Admin) syncRegistry(ctx context.Context, state *registry.State) error {
-	for {
+	for progress := time.Tick(progressInterval); ; {
 		page, err := a.readLogPage(ctx, state.Size())
 		if err != nil {
 			return err
@@ -92,10 +93,16 @@ func (a *Admin) syncRegistry(ctx context.Context, state *registry.State) error {
 		}
 		local, remote := state.Checkpoint(), page.Checkpoint
 		if local.Size < remote.GetSize() && len(page.Entries) > 0 {
+			select {
+			case <-progress:
+				a.ReportProgress("Read %d of %d registry entries.", local.Size, remote.GetSize())
+			default:
+			}
 			continue
 		}
 		if !bytes.Equal(local.Head[:], remote.GetHeadHash()) {
-			return fmt.Errorf("the registry log has head %x at size %d, expected %x at size %d", remote.GetHeadHash(), remote.GetSize(), local.Head, local.Size)
+			return fmt.Errorf("the registry log has head %x at size %d, expected %x at size %d; %s",
+				remote.GetHeadHash(), remote.GetSize(), local.Head, local.Size, a.describeGenesisMismatch(ctx))
 		}
 		return nil
 	}
@@ -109,12 +116,22 @@ func (a *Admin) readLogPage(ctx context.Context, startIndex uint64) (*qcmeshv1.R
 	if a.logSource != nil {
 		request.Local, nodes = true, []topology.NodeID{*a.logSource}
 	}
-	page := fetchFirstReply(ctx, &a.Observer, nodes, nodeClient.ReadRegistryLog, request)
+	read := nodeClient.ReadRegistryLog
+	if a.isClient {
+		read = nodeClient.readExportedLog
+	}
+	page := fetchFirstReply(ctx, &a.Observer, nodes, read, request)
 	if page.err != nil {
 		return nil, fmt.Errorf("read the registry log: %w", page.err)
 	}
 	a.lastLogSlot.Store(int64(a.layout.Slot(page.node)))
 	return page.response, nil
+}
+
+// readExportedLog is ReadRegistryLog for any identity.
+func (c nodeClient) readExportedLog(ctx context.Context, request *qcmeshv1.ReadRegistryLogRequest) (*qcmeshv1.ReadRegistryLogResponse, error) {
+	page, err := c.ExportRegistry(ctx, &qcmeshv1.ExportRegistryRequest{StartIndex: request.StartIndex, Local: request.Local})
+	return &qcmeshv1.ReadRegistryLogResponse{Entries: page.GetEntries(), Checkpoint: page.GetCheckpoint()}, err
 }
 
 func appendEntries(state *registry.State, entries [][]byte) error {

@@ -95,7 +95,7 @@ func (v *evaluation) explainUnreadRecord() {
 		v.addFinding("Group %d owns this key and has ready owners, but no majority of them returned its record: %v.", *v.Group, v.view.RecordError)
 		v.addStep("Look for a partition between those owners, a stalled disk or an overload.", "status")
 	} else {
-		v.addFinding("Group %d owns this key, and has no ready majority.", *v.Group)
+		v.addFinding("Group %d owns this key, and cannot decide.", *v.Group)
 		v.explainOutage(v.view.Status, *v.Group)
 	}
 	if v.decision.Verdict == certificate.VerdictRefuse {

@@ -62,7 +62,7 @@ func ExplainCertificate(signed *certificate.Certificate, view *admin.KeyView) *E
 		e.addFinding("Two nodes have different registry logs. A node that has seen such a split view holds every request.")
 		e.addStep(`Find those nodes, and follow "Split view" in docs/failures.md.`, "status")
 	case view.Log.State == nil:
-		e.addFinding("No node returns the registry, so the certificate's committee and group are unknown.")
+		e.addFinding("No group has a ready majority, and no node returns the registry.")
 		e.explainOutage(view.Status, topology.RegistryGroup)
 	case view.Epoch == nil && view.Log.Source != "":
 		e.addFinding("The epoch is not in the registry log of %s, and only group 0 can say whether it is registered.", view.Log.Source)
@@ -115,7 +115,7 @@ func (e *Explanation) explainOutage(status *admin.Status, id topology.GroupID) {
 		}
 		if node.Error != "" {
 			down = append(down, node.ID)
-			e.addFinding("%s at %s is unusable: %s.", node.ID, address, node.Error)
+			e.addFinding("%s at %s does not count: %s.", node.ID, address, node.Error)
 		} else if !node.Ready {
 			e.addFinding("%s at %s waits for %s.", node.ID, address, node.WaitingFor)
 		}
