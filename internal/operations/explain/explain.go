@@ -116,6 +116,8 @@ func (e *Explanation) explainOutage(status *admin.Status, id topology.GroupID) {
 		if node.Error != "" {
 			down = append(down, node.ID)
 			e.addFinding("%s at %s does not count: %s.", node.ID, address, node.Error)
+		} else if group.Advice != "" && (node.NeedsResume || node.NeedsRestore) {
+			e.addFinding("%s at %s waits for an operator.", node.ID, address)
 		} else if !node.Ready {
 			e.addFinding("%s at %s waits for %s.", node.ID, address, node.WaitingFor)
 		}
