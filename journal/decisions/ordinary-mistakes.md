@@ -10,7 +10,8 @@ The scripts in `test/reproductions/environment/` showed each problem.
 | Set the owner wherever a file is created | Chosen. A replacement keeps the old owner, and a new file gets its directory's. |
 
 The cost: a key that root writes into another user's directory is readable by that user. Only a file that the call itself created changes its owner, and
-through its descriptor, so a link cannot hand over an existing one.
+through its descriptor, so a link cannot hand over an existing one. A first version changed a directory's owner after `mkdir`, and a concurrent writer
+then left a root-owned log in it. A directory now gets its owner under a temporary name.
 
 **Fresh volumes.** The manual copied a node's directory and then mounted `data/`, which hid the formatted store, so the new mesh waited for a restore.
 Letting empty disks start a group would make a group that lost all its disks look new. So the manual now mounts first, and a test runs its script.

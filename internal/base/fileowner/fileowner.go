@@ -71,11 +71,8 @@ func MakeDirectories(path string, mode fs.FileMode) error {
 		if err := MakeDirectories(filepath.Dir(path), mode); err != nil {
 			return err
 		}
-		if os.Mkdir(path, mode) == nil {
-			if directory, err := os.OpenFile(path, directoryFlags, 0); err == nil {
-				changeOwner(directory, nil, path)
-				return directory.Close()
-			}
+		if chosen := chooseOwner(rootID, nil, findOwner(filepath.Dir(path))); chosen != nil {
+			makeOwnedDirectory(path, mode, chosen)
 		}
 	}
 	return os.MkdirAll(path, mode)

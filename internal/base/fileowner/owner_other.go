@@ -1,9 +1,10 @@
-//go:build !unix
+//go:build !linux
 
 package fileowner
 
-import "os"
+import "io/fs"
 
-const directoryFlags = os.O_RDONLY
-
+// Only Linux runs qcmesh's commands.
 func findOwner(string) *owner { return nil }
+
+func makeOwnedDirectory(string, fs.FileMode, *owner) {}

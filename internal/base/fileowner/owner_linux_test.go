@@ -1,0 +1,37 @@
+package fileowner
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strconv"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
+)
+
+func TestConcurrentCreatorsAllKeepTheOwner(t *testing.T) {
+	const roundCount, creatorCount = 200, 4
+	root := t.TempDir()
+	if os.Geteuid() == rootID {
+		require.NoError(t, os.Chown(root, 900, 900))
+	}
+	for round := range roundCount {
+		directory := filepath.Join(root, strconv.Itoa(round))
+		var creators errgroup.Group
+		for index := range creatorCount {
+			creators.Go(func() error {
+				return errors.Join(MakeDirectories(directory, 0o700), WriteFile(filepath.Join(directory, strconv.Itoa(index)), nil, 0o600))
+			})
+		}
+		require.NoError(t, creators.Wait())
+		for index := range creatorCount {
+			require.Equal(t, "owner", findOwner(filepath.Join(directory, strconv.Itoa(index))), findOwner(root))
+		}
+	}
+	entries, err := os.ReadDir(root)
+	require.NoError(t, err)
+	require.Equal(t, "directory count", len(entries), roundCount)
+}
