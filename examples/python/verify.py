@@ -36,10 +36,10 @@ class Gateway(http.client.HTTPConnection):
         self.sock.settimeout(ATTEMPT_TIMEOUT_SECONDS)
         self.sock.connect(self.socket_path)
 
-    def post_certificate(self, certificate):
+    def post_certificate(self, certificate, include_receipt=False):
         """Makes one attempt. An unknown outcome is returned as a hold."""
         try:
-            request_body = json.dumps({"certificate": certificate}).encode()
+            request_body = json.dumps({"certificate": certificate, "includeReceipt": include_receipt}).encode()
             self.request("POST", VERIFY_PATH, request_body, {"Content-Type": "application/json"})
             response = self.getresponse()
             body = response.read()
@@ -53,11 +53,11 @@ class Gateway(http.client.HTTPConnection):
             raise RejectedError(message)
         return build_hold(message)
 
-    def verify_certificate(self, certificate):
-        """Returns an acceptance, a refusal or, after TIMEOUT_SECONDS, the last hold."""
-        deadline = time.monotonic() + TIMEOUT_SECONDS
+    def verify_certificate(self, certificate, timeout_seconds=TIMEOUT_SECONDS, include_receipt=False):
+        """Returns an acceptance, a refusal or, after timeout_seconds, the last hold."""
+        deadline = time.monotonic() + timeout_seconds
         while True:
-            result = self.post_certificate(certificate)
+            result = self.post_certificate(certificate, include_receipt)
             if result["verdict"] != "VERDICT_HOLD" or time.monotonic() > deadline:
                 return result
             time.sleep(result["retryAfterMs"] / 1000 * random.uniform(1, 2))
@@ -67,11 +67,20 @@ def build_hold(message):
     return {"verdict": "VERDICT_HOLD", "message": message, "retryAfterMs": RETRY_DELAY_MS}
 
 
-def check_certificate(certificate, release):
+def read_certificate(path):
+    with open(path, "rb") as file:
+        document = json.load(file)
+    certificate = document.get("certificate", document) if isinstance(document, dict) else None
+    if not isinstance(certificate, dict):
+        raise ValueError("expected a certificate as a JSON object")
+    return certificate
+
+
+def check_certificate(certificate, committee, payload):
     """The mesh sees only a digest, so the service must tie the certificate to its release."""
-    if certificate.get("committee") != COMMITTEE:
-        raise ValueError(f"committee is {certificate.get('committee')!r}, expected {COMMITTEE!r}")
-    expected_digest = base64.b64encode(hashlib.sha256(release.encode()).digest()).decode()
+    if certificate.get("committee") != committee:
+        raise ValueError(f"committee is {certificate.get('committee')!r}, expected {committee!r}")
+    expected_digest = base64.b64encode(hashlib.sha256(payload).digest()).decode()
     if certificate.get("headDigest") != expected_digest:
         raise ValueError(f"headDigest is {certificate.get('headDigest')!r}, expected {expected_digest!r} for this release")
 
@@ -89,10 +98,8 @@ def main():
         sys.exit("usage: verify.py SOCKET_PATH RELEASE CERTIFICATE_FILE")
     socket_path, release, certificate_path = sys.argv[1:]
     try:
-        with open(certificate_path, "rb") as file:
-            document = json.load(file)
-        certificate = document.get("certificate", document)
-        check_certificate(certificate, release)
+        certificate = read_certificate(certificate_path)
+        check_certificate(certificate, COMMITTEE, release.encode())
         result = Gateway(socket_path).verify_certificate(certificate)
     except (OSError, ValueError, RejectedError) as error:
         sys.exit(f"{certificate_path}: {error}")

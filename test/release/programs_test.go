@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
@@ -28,6 +29,8 @@ func startServer(t *testing.T, directory string, files []*os.File, program strin
 	var output strings.Builder
 	command := exec.CommandContext(t.Context(), program, arguments...)
 	command.Dir, command.Stdout, command.Stderr, command.ExtraFiles = directory, &output, &output, files
+	// SIGTERM lets the program stop its children.
+	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) }, meshtest.Timeout
 	meshtest.RequireNoError(t, command.Start())
 	t.Cleanup(func() {
 		_ = command.Wait()

@@ -3,15 +3,38 @@ package release
 import (
 	"fmt"
 	"math"
+	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
+
+// gsonPath is the file of Debian's package libgoogle-gson-java.
+const gsonPath = "/usr/share/java/gson.jar"
 
 func TestPythonExampleUsesTheGateway(t *testing.T) {
 	t.Parallel()
+	requireGatewayActions(t, func(socketPath, release, certificatePath string) []string {
+		return []string{"python3", getRepositoryPath(t, "examples/python/verify.py"), socketPath, release, certificatePath}
+	})
+}
+
+func TestJavaExampleUsesTheGateway(t *testing.T) {
+	t.Parallel()
+	_, err := os.Stat(gsonPath)
+	require.Available(t, err)
+	classDirectory := t.TempDir()
+	runProgram(t, classDirectory, 0, "javac", "-cp", gsonPath, "-d", ".", getRepositoryPath(t, "examples/java/Verify.java"))
+	requireGatewayActions(t, func(socketPath, release, certificatePath string) []string {
+		return []string{"java", "-cp", gsonPath + ":" + classDirectory, "Verify", socketPath, meshtest.WriteFile(t, "release.txt", release), certificatePath}
+	})
+}
+
+// requireGatewayActions checks the actions of an example that reads a certificate file, while two verifiers are down.
+func requireGatewayActions(t *testing.T, buildCommandLine func(socketPath, release, certificatePath string) []string) {
 	mesh, example := startExampleMesh(t)
 	mesh.KillNodes(0, 1)
 	gateway := meshtest.StartGateway(t, meshdirectory.GetClientDirectory(mesh.Directory), "unix:"+meshtest.NewSocketPath(t))
@@ -24,7 +47,7 @@ func TestPythonExampleUsesTheGateway(t *testing.T) {
 			"--message", release, "--output", certificatePath}, signerPaths...)...)
 	}
 	runExample := func(expectedStatus int, release string) string {
-		return runProgram(t, t.TempDir(), expectedStatus, "python3", getRepositoryPath(t, "examples/python/verify.py"), gateway.Address, release, certificatePath)
+		return runProgram(t, t.TempDir(), expectedStatus, buildCommandLine(gateway.Address, release, certificatePath)...)
 	}
 	signRelease("release 1: 100 €", keyPaths[:6])
 	requireContains(t, runExample(1, "release 1: 100 €"), "do not pay: Weight 6")
