@@ -212,6 +212,7 @@ Bugs:
 
 Decisions:
 
+- [A ledger that pays once, and the Java example](decisions/pay-once-tutorial.md)
 - [A gateway's address must be closed to other local users](decisions/gateway-local-users.md)
 - [The gateway](decisions/gateway.md)
 

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.Channels;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,6 +94,8 @@ public final class Verify {
         throw new IllegalArgumentException(message);
       }
       return Result.buildHold(message);
+    } catch (ClosedChannelException error) {
+      return Result.buildHold(socketPath + ": no response within " + ATTEMPT_TIMEOUT_MS + " ms");
     } catch (IOException | JsonParseException error) {
       return Result.buildHold(socketPath + ": " + error);
     }
