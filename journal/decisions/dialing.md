@@ -7,7 +7,9 @@ server (`test/reproductions/environment/`) showed the results:
 |---|---|---|
 | A host's first address drops packets | No connection in 40 s | Go gives each of two addresses 5 s. Any pending connect counted as packet loss, so the link was closed after 1 to 2 s, and the next dial began at the first address again. |
 | The first name server is down | `status` showed running nodes as unreachable | The resolver's 5 s timeout equals the survey's. |
-| A lookup takes over 10 s | No connection, ever | Closing the link canceled the lookup, and the next one started from nothing. |
+| The name server dies, and a node restarts | It was not ready in 40 s | No process kept an address. |
+
+A wrong guess: we expected a 12 s lookup to keep a new gateway from ever connecting, because links close after 10 s. That part of the script already passed.
 
 **Options.**
 
