@@ -213,6 +213,7 @@ Bugs:
 
 Decisions:
 
+- [A ledger that pays once, and the Java example](decisions/pay-once-tutorial.md)
 - [A gateway's address must be closed to other local users](decisions/gateway-local-users.md)
 - [The gateway](decisions/gateway.md)
 - [Metrics and readiness on the client's side](decisions/client-metrics.md)
