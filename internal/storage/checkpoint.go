@@ -35,8 +35,9 @@ func (c *checkpointer) writeCheckpoint(next *checkpoint) error {
 	}
 	// The manifest lists a segment before its first write, so that Open notices if the file is lost.
 	var created []segment
-	active, end := s.manifest.Load().getActiveSegment(), next.version.end
-	if end > active.base && (next.isRotationRequested || end >= active.base+s.options.limits.segmentSize) {
+	current := s.manifest.Load()
+	active, end := current.getActiveSegment(), next.version.end
+	if end > active.base && (next.isRotationRequested || end >= active.base+current.segmentSize) {
 		// The salt stays, because the frames since the batch have their checksums already.
 		successor, err := s.directory.createSegment(alignToSector(end), active.salt)
 		if err != nil {

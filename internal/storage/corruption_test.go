@@ -253,8 +253,8 @@ func TestNewerFormatVersionIsAnError(t *testing.T) {
 	fileSystem.setFile(corruptionMarkerName, nil)
 	failedCount := failOperations(fileSystem, 0, 1)
 	_, err := Open("store", Options{JournalDirectory: memoryJournalDirectory, FS: fileSystem})
-	if err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "format version is 5") {
-		t.Fatalf("error = %v, expected one that names version 5", err)
+	if err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "format version is 6") {
+		t.Fatalf("error = %v, expected one that names version 6", err)
 	}
 	require.Equal(t, "attempted file changes", *failedCount, 0)
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sort"
 
 	"github.com/wilhaven/qcmesh/internal/base/pacing"
 )
@@ -30,68 +29,58 @@ func (s *Store) GetDamage() *Damage { return s.damage }
 // damageLocator compares a salvaged store with its previous manifest. It names a lost record by
 // its header or, where a whole sector is gone, by the previous index.
 type damageLocator struct {
-	directory *storeDirectory
-	previous  *manifest
-	salvaged  *manifest
-	// runs are the previous ones, which stay readable after their removal. hasIndex means that all could be opened.
-	runs     []*run
-	hasIndex bool
-	lost     map[Key]Summary
+	*salvager
+	// missing has the records that the log has lost, superseded ones included.
+	missing []entry
 	// hasFoundCause means that a record or a run has failed its checksum. Otherwise the salvage had
 	// another cause, such as an intact file from another history of the store.
 	hasFoundCause bool
+	end           Position
 }
 
-// newDamageLocator must precede every change of a salvage. It returns nil if the manifest does not say what the store had.
-func (r *recovery) newDamageLocator() *damageLocator {
+// canLocateDamage must precede every change of a salvage. It is false if the manifest does not say what the store had.
+func (r *recovery) canLocateDamage() bool {
 	previous := r.manifest
 	if !previous.hasStoreID() || previous.origin != OriginFormatted || previous.logVersion.hash != 0 && r.journals.current == nil {
-		return nil
+		return false
 	}
 	// Without a clean shutdown a manifest of version 3 lacks the end of the log, so nothing may suggest a loss there.
-	if previous.legacyJournal.size > 0 && (r.files.hasCorruptionMarker || r.checkLegacyJournal(previous) != nil) {
-		return nil
-	}
-	l := &damageLocator{directory: r.directory, previous: previous, lost: map[Key]Summary{}}
-	for _, listed := range previous.runs {
-		file, _, err := r.directory.openFile(listed.getName(), listed.getFileSize())
-		if err != nil {
-			return l
-		}
-		opened := &run{salt: listed.salt, entryCount: listed.entryCount, spaceCount: listed.spaceCount, file: file}
-		if l.runs = append(l.runs, opened); opened.loadFooter() != nil {
-			l.hasFoundCause = true
-			return l
-		}
-	}
-	l.hasIndex = true
-	return l
+	return previous.legacyJournal.size == 0 || len(r.files.damaged) == 0 && r.checkLegacyJournal(previous) == nil
 }
 
-func (l *damageLocator) closeFiles() { (&manifest{runs: l.runs}).closeFiles() }
-
-// locateDamage returns nil on any doubt or error, which leaves an ordinary salvage.
-func (l *damageLocator) locateDamage(salvaged *manifest) *Damage {
-	l.salvaged = salvaged
+// findMissingRecords needs the salvaged segments, and the previous runs. It returns nil on any doubt or
+// error, which leaves an ordinary salvage.
+func (s *salvager) findMissingRecords() *damageLocator {
+	l := &damageLocator{salvager: s, hasFoundCause: s.hasCorruptFooter, end: s.previous.getActiveSegment().end}
 	unnamed, err := l.compareSegments()
 	if err == nil && len(unnamed) > 0 {
 		err = l.addIndexedRecords(unnamed)
 	}
-	isCorrupt := func(opened *run) bool { return errors.Is(verifyRun(opened, new(pacing.Pacer)), ErrCorrupt) }
-	if err != nil || !l.hasFoundCause && len(unnamed) == 0 && !slices.ContainsFunc(l.runs, isCorrupt) {
+	if err != nil || !l.hasFoundCause && len(unnamed) == 0 && !slices.ContainsFunc(s.runs, l.isCorruptRun) {
 		return nil
 	}
-	damage := &Damage{End: l.previous.getActiveSegment().end}
-	for _, kept := range salvaged.segments {
-		damage.End = max(damage.End, kept.end)
+	for _, kept := range s.salvaged {
+		l.end = max(l.end, kept.end)
 	}
-	damage.Lost = slices.SortedFunc(maps.Values(l.lost), func(a, b Summary) int { return cmp.Compare(a.Position, b.Position) })
-	return damage
+	return l
+}
+
+// isCorruptRun verifies the device's copy of a run that has a marker.
+func (l *damageLocator) isCorruptRun(listed *run) bool {
+	if !l.files.isDamaged(listed.getName()) {
+		return false
+	}
+	file, err := l.directory.openUncached(listed.getName())
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return errors.Is(verifyRun(&run{runInfo: listed.runInfo, file: file}, new(pacing.Pacer)), ErrCorrupt)
 }
 
 // compareSegments adds the lost records that have headers, and returns the other missing ranges in ascending order.
 func (l *damageLocator) compareSegments() (unnamed []hole, err error) {
-	remaining := l.salvaged.segments
+	remaining := l.salvaged
 	for index, listed := range l.previous.segments {
 		found := segment{base: listed.base, end: listed.base}
 		if len(remaining) > 0 && remaining[0].getName() == listed.getName() {
@@ -109,6 +98,9 @@ func (l *damageLocator) compareSegments() (unnamed []hole, err error) {
 		}
 		if found.end > end || hasReturnedRecords(listed, found) {
 			return nil, errUnidentified
+		}
+		if found.end == end && slices.Equal(found.holes, listed.holes) {
+			continue
 		}
 		missing := found.holes
 		if found.end < end {
@@ -150,39 +142,49 @@ func (l *damageLocator) addRecordsByHeader(listed segment, missing hole) error {
 			return errUnidentified
 		}
 		header, isValid := decodeHeader(data, listed.salt, reader.position)
-		if !isValid || header.getEnd() > missing.end {
+		if !isValid || header.getEnd() > missing.end || len(l.missing) >= maxMissingRecordCount {
 			return errUnidentified
 		}
-		if err := l.addRecord(&header); err != nil {
-			return err
-		}
-		reader.position, l.hasFoundCause = header.getEnd(), true
+		l.missing, reader.position, l.hasFoundCause = append(l.missing, header), header.getEnd(), true
 	}
 }
 
 // addIndexedRecords adds the records in holes. The index omits only superseded and pruned ones.
 func (l *damageLocator) addIndexedRecords(holes []hole) error {
-	if !l.hasIndex || holes[len(holes)-1].end > l.previous.checkpoint {
+	if len(l.runs) < len(l.previous.runs) || holes[len(holes)-1].end > l.previous.checkpoint {
 		return errUnidentified
 	}
-	return mergeRuns(l.runs, func(indexed *entry) error {
-		index := sort.Search(len(holes), func(index int) bool { return holes[index].end > indexed.position })
-		if index == len(holes) || indexed.position < holes[index].start {
-			return nil
+	for _, source := range l.runs {
+		if !slices.ContainsFunc(holes, func(missing hole) bool { return source.overlaps(missing.start, missing.end) }) {
+			continue
 		}
-		return l.addRecord(indexed)
-	})
-}
-
-// addRecord adds lost unless it is pruned or superseded.
-func (l *damageLocator) addRecord(lost *entry) error {
-	key := lost.getKey()
-	kept, isKept, err := l.salvaged.findEntry(key, readBlocking, new(blockBuffer))
-	if err != nil || isKept && kept.position > lost.position || l.previous.pruned.Contains(key) || l.lost[key].Position > lost.position {
-		return err
-	}
-	if l.lost[key] = lost.getSummary(); len(l.lost) > MaxLostRecordCount {
-		return errUnidentified
+		lost, err := l.listLostEntries(source)
+		if err != nil {
+			return err
+		}
+		for _, next := range lost {
+			l.missing = append(l.missing, next.entry)
+		}
 	}
 	return nil
+}
+
+// describeDamage selects the missing records that are neither pruned nor superseded. It needs the salvaged index.
+func (l *damageLocator) describeDamage() *Damage {
+	var buffer blockBuffer
+	lost := map[Key]Summary{}
+	for _, missing := range l.missing {
+		key := missing.getKey()
+		if l.previous.pruned.Contains(key) || lost[key].Position > missing.position {
+			continue
+		}
+		kept, isKept, err := l.manifest.findEntry(key, readBlocking, &buffer)
+		if !isKept || kept.position <= missing.position {
+			lost[key] = missing.getSummary()
+		}
+		if err != nil || len(lost) > MaxLostRecordCount {
+			return nil
+		}
+	}
+	return &Damage{End: l.end, Lost: slices.SortedFunc(maps.Values(lost), func(a, b Summary) int { return cmp.Compare(a.Position, b.Position) })}
 }

@@ -15,7 +15,6 @@ import (
 const (
 	manifestName          = "MANIFEST"
 	temporaryManifestName = "MANIFEST.tmp"
-	corruptionMarkerName  = "CORRUPT"
 )
 
 // storeDirectory performs the file operations on a store's locked data directory or journal directory.
@@ -25,6 +24,7 @@ type storeDirectory struct {
 	lock         io.Closer
 	id           storeID
 	bytesWritten atomic.Uint64
+	pool         filePool
 
 	readRetryDelays []time.Duration
 	probeMutex      sync.Mutex
@@ -110,16 +110,12 @@ func (d *storeDirectory) createDurableFile(name string) (File, error) {
 
 func (d *storeDirectory) createSegment(base Position, salt uint64) (created segment, err error) {
 	created = segment{base: base, end: base, salt: salt}
-	created.file, err = d.createDurableFile(created.getName())
-	return created, err
-}
-
-func (d *storeDirectory) createCorruptionMarker() error {
-	file, err := d.createDurableFile(corruptionMarkerName)
+	file, err := d.createDurableFile(created.getName())
 	if err != nil {
-		return err
+		return segment{}, err
 	}
-	return file.Close()
+	created.file = d.addToPool(created.getName(), file)
+	return created, nil
 }
 
 func (d *storeDirectory) discardFile(file File, name string) error {
@@ -138,14 +134,14 @@ func (d *storeDirectory) truncateFile(name string, size int64) error {
 func (d *storeDirectory) openFile(name string, minSize int64) (file File, size int64, err error) {
 	file, err = d.fs.Open(d.getPath(name))
 	if errors.Is(err, fs.ErrNotExist) {
-		err = newCorruptionError("%s is missing", name)
+		err = attributeDamage(name, newCorruptionError("%s is missing", name))
 	}
 	if err != nil {
 		return nil, 0, err
 	}
 	size, err = file.GetSize()
 	if err == nil && size < minSize {
-		err = newCorruptionError("%s has %d bytes, expected at least %d", name, size, minSize)
+		err = attributeDamage(name, newCorruptionError("%s has %d bytes, expected at least %d", name, size, minSize))
 	}
 	if err != nil {
 		file.Close()
@@ -166,6 +162,27 @@ func (d *storeDirectory) openDurableFile(name string, minSize int64) (file File,
 		return nil, 0, err
 	}
 	return file, size, nil
+}
+
+// openListedFile is openDurableFile for a segment or a run.
+func (d *storeDirectory) openListedFile(name string, minSize int64) (File, error) {
+	file, _, err := d.openDurableFile(name, minSize)
+	if err != nil {
+		return nil, err
+	}
+	return d.addToPool(name, file), nil
+}
+
+func (d *storeDirectory) openSegment(listed *segment) (err error) {
+	listed.file, err = d.openListedFile(listed.getName(), int64(listed.end-listed.base))
+	return err
+}
+
+func (d *storeDirectory) openRun(listed *run) (err error) {
+	if listed.file, err = d.openListedFile(listed.getName(), listed.getFileSize()); err != nil {
+		return err
+	}
+	return listed.loadFooter()
 }
 
 func (d *storeDirectory) openUncached(name string) (retryingFile, error) {

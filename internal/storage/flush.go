@@ -25,8 +25,7 @@ func (s *Store) requestFlush(sequence uint64) {
 func (f *indexFlusher) flushIndex() error {
 	s := f.store
 	s.mutex.Lock()
-	first, limit, checkpoint := s.recent.flushed, s.writtenSequence, s.getWrittenEnd()
-	current, target := s.recent.window.Load(), s.flushTarget
+	first, limit, checkpoint, target := s.recent.flushed, s.writtenSequence, s.getWrittenEnd(), s.flushTarget
 	s.mutex.Unlock()
 	if first >= target {
 		return nil
@@ -36,12 +35,18 @@ func (f *indexFlusher) flushIndex() error {
 		sorter = &entrySorter{}
 		f.sorter = weak.Make(sorter)
 	}
-	sorter.entries = resizeBuffer(sorter.entries, int(limit-first))
-	for i := range sorter.entries {
-		sorter.entries[i] = *current.getEntry(first + uint64(i))
+	// The records come from the log, because the recent index lacks their times.
+	current := s.manifest.Load()
+	builder := runBuilder{directory: s.directory, manifest: current, getTimes: s.options.GetTimes, sorter: sorter, start: current.checkpoint}
+	sorter.entries = slices.Grow(sorter.entries[:0], int(limit-first))
+	if err := current.visitLog(current.checkpoint, checkpoint, builder.addRecord); err != nil {
+		return err
 	}
-	err := s.installRun(sorter.drainEntries, func(next *manifest, created []*run) {
-		next.setRuns(slices.Concat(next.runs, created))
+	if err := builder.finishRun(checkpoint); err != nil {
+		return err
+	}
+	err := s.installRuns(builder.runs, func(next *manifest) {
+		next.setRuns(slices.Concat(next.runs, builder.runs))
 		next.checkpoint = checkpoint
 	})
 	if err != nil {
@@ -55,13 +60,9 @@ func (f *indexFlusher) flushIndex() error {
 	return nil
 }
 
-// installRun writes a run with produce, and lets change add it to the manifest.
-func (s *Store) installRun(produce func(*runWriter) error, change func(next *manifest, created []*run)) error {
-	created, err := s.directory.writeRun(produce)
-	if err != nil {
-		return err
-	}
-	err = s.updateManifest(func(next *manifest) { change(next, created) })
+// installRuns is updateManifest for a change that lists the runs in created.
+func (s *Store) installRuns(created []*run, change func(next *manifest)) error {
+	err := s.updateManifest(change)
 	if err != nil {
 		// The manifest on disk may list the run, so only the next Open can remove it.
 		for _, unpublished := range created {
@@ -83,7 +84,8 @@ func (s *entrySorter) drainEntries(writer *runWriter) error {
 	s.entries = entries[:0]
 	for i := range entries {
 		if i+1 == len(entries) || entries[i].getKey() != entries[i+1].getKey() {
-			if err := writer.addEntry(&entries[i]); err != nil {
+			last := runEntry{entries[i], i > 0 && entries[i-1].getKey() == entries[i].getKey()}
+			if err := writer.addEntry(&last); err != nil {
 				return err
 			}
 		}

@@ -4,7 +4,7 @@ import "slices"
 
 // forkPoint is the state in which Open found a store that no journal continued. The journal that does may
 // still return, with the only copy of the last commits. So until ReleaseJournal the store only appends to the
-// files of that state: it prunes nothing, and merges none of its runs.
+// files of that state: it prunes nothing, and merges or converts none of its runs.
 type forkPoint struct {
 	manifest *manifest // It has no fork point, and its segments are not open.
 	// writtenEnd is the result of listing.getWrittenEnd at that time.
@@ -52,13 +52,16 @@ func (r *recovery) revertToForkPoint() error {
 	return r.directory.fs.SyncDirectory(r.directory.path)
 }
 
-// listMergeableRuns returns the runs that the fork point does not need.
+// listMergeableRuns returns the runs after those that the fork point needs.
 func (m *manifest) listMergeableRuns() []*run {
-	if m.fork == nil {
-		return m.runs
+	if m.fork != nil {
+		for index, listed := range slices.Backward(m.runs) {
+			if slices.ContainsFunc(m.fork.manifest.runs, func(needed *run) bool { return needed.salt == listed.salt }) {
+				return m.runs[index+1:]
+			}
+		}
 	}
-	isListed := m.fork.manifest.getNames()
-	return slices.DeleteFunc(slices.Clone(m.runs), func(listed *run) bool { return isListed[listed.getName()] })
+	return m.runs
 }
 
 // HasRecordsAtForkPoint reports whether the store had records before the first Open that no journal continued.

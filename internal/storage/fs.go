@@ -64,6 +64,8 @@ type File interface {
 	IsLinkedAt(path string) (bool, error)
 	// ReadCachedAt fills buffer only if that needs no wait for the disk, and reports whether it did.
 	ReadCachedAt(buffer []byte, offset int64) bool
+	// Prefetch may start to read size bytes from offset into the page cache.
+	Prefetch(offset, size int64)
 }
 
 // FileTimes has a file's timestamps, in nanoseconds since the Unix epoch.
@@ -198,6 +200,12 @@ func (f osFile) ReadCachedAt(buffer []byte, offset int64) (isFilled bool) {
 		count, err := unix.Preadv2(int(fd), [][]byte{buffer}, offset, unix.RWF_NOWAIT)
 		isFilled = err == nil && count == len(buffer)
 	}) == nil && isFilled
+}
+
+func (f osFile) Prefetch(offset, size int64) {
+	if connection, err := f.SyscallConn(); err == nil {
+		_ = connection.Control(func(fd uintptr) { _ = unix.Fadvise(int(fd), offset, size, unix.FADV_WILLNEED) })
+	}
 }
 
 func (f osFile) GetSize() (int64, error) {

@@ -23,7 +23,7 @@ func FuzzManifest(f *testing.F) {
 	seed := encodeManifest(&manifest{
 		origin:   OriginSalvaged,
 		segments: []segment{{end: 900, holes: []hole{{100, 200}}}, {base: 1024, end: 1024}},
-		runs:     []*run{{entryCount: 3, spaceCount: 1}},
+		runs:     []*run{{runInfo: runInfo{entryCount: 3, spaceCount: 1}}},
 		pruned:   KeySet{{4, 6, 5}},
 		fork:     &forkPoint{&manifest{logVersion: logVersion{900, 1}, segments: []segment{{end: 900}}}, 1024},
 	})
@@ -64,10 +64,10 @@ func FuzzSegmentReader(f *testing.F) {
 // The input becomes the payload of every block of a run, with or without valid checksums.
 func FuzzRun(f *testing.F) {
 	f.Add([]byte{0xFF}, uint16(1), true)
-	f.Add([]byte{0xFF, 0xFE, 0xFF, 0xFF, 0x7F}, uint16(partitionEntryCount+70), true)
+	f.Add([]byte{0xFF, 0xFE, 0xFF, 0xFF, 0x7F}, uint16(sectionEntryCount+70), true)
 	f.Add([]byte{1, 2, 3}, uint16(200), false)
 	f.Fuzz(func(t *testing.T, pattern []byte, count uint16, isSealed bool) {
-		source := &run{entryCount: int(count)%(2*partitionEntryCount) + 1, spaceCount: int(count)%3 + 1}
+		source := &run{runInfo: runInfo{entryCount: int(count)%(2*sectionEntryCount) + 1, spaceCount: int(count)%3 + 1, isLegacy: count%2 == 0}}
 		data := make([]byte, source.getFileSize())
 		for offset := 0; len(pattern) > 0 && offset < len(data); {
 			offset += copy(data[offset:], pattern)
@@ -77,7 +77,7 @@ func FuzzRun(f *testing.F) {
 		}
 		source.file = openMemoryFile(t, data)
 		var block blockBuffer
-		err := errors.Join(source.loadFooter(), mergeRuns([]*run{source, source}, func(next *entry) error {
+		err := errors.Join(source.loadFooter(), mergeRuns([]*run{source, source}, segmentList{{}}, func(next *runEntry) error {
 			result, found, err := source.findEntry(next.getKey(), readBlocking, &block)
 			require.Equal(t, "a found entry has the key", !found || result.getKey() == next.getKey(), true)
 			return err
@@ -93,8 +93,8 @@ func sealRunBlocks(target *run, data []byte) {
 			sealBlock(data[:min(start+blockSize, end)-checksumSize], start, target.salt, 0)
 		}
 	}
-	for partition := range target.getPartitionCount() {
-		layout := target.getLayout(partition)
+	for section := range target.getSectionCount() {
+		layout := target.getLayout(section)
 		sealRange(layout.start, layout.fenceOffset, leafBlockSize)
 		sealRange(layout.fenceOffset, layout.filterOffset, leafBlockSize)
 		sealRange(layout.filterOffset, layout.end, filterBlockSize)

@@ -74,7 +74,7 @@ func (s *Store) HasStored(key Key, fingerprint uint64) (bool, error) {
 	}
 	buffers := readBufferPool.Get().(*readBuffers)
 	defer readBufferPool.Put(buffers)
-	flushed, found, err := s.findFlushedEntry(key, readBlocking, &buffers.block)
+	flushed, found, err := s.searchRuns(key, readBlocking, &buffers.block, func() *entry { return nil })
 	return found && flushed.fingerprint == fingerprint, err
 }
 
@@ -119,20 +119,24 @@ func (s *Store) findEntry(key Key, pruned KeySet, mode readMode, block *blockBuf
 	if pruned.Contains(key) {
 		return entry{}, false, nil
 	}
-	s.mutex.Lock()
-	recent := s.recent.findLatest(key)
-	s.mutex.Unlock()
-	if recent != nil {
-		return *recent, true, nil
-	}
-	// An entry is evicted only after a manifest with its run is published.
-	return s.findFlushedEntry(key, mode, block)
+	return s.searchRuns(key, mode, block, func() *entry {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return s.recent.findLatest(key)
+	})
 }
 
-// findFlushedEntry returns the latest entry of key in the runs.
-func (s *Store) findFlushedEntry(key Key, mode readMode, block *blockBuffer) (latest entry, found bool, err error) {
+// searchRuns returns the result of findRecent or, if that is nil, the latest entry of key in the runs.
+func (s *Store) searchRuns(key Key, mode readMode, block *blockBuffer, findRecent func() *entry) (latest entry, found bool, err error) {
 	for {
 		current := s.manifest.Load()
+		if recent := findRecent(); recent != nil {
+			return *recent, true, nil
+		}
+		// An older manifest may lack the run of an evicted entry, and a newer one the segment of a record that was relocated meanwhile.
+		if s.manifest.Load() != current {
+			continue
+		}
 		latest, found, err = current.findEntry(key, mode, block)
 		if err == nil {
 			return latest, found, nil

@@ -26,6 +26,9 @@ const (
 // smallLimits makes a few kilobytes of records reach rotation, flush, merge and eviction.
 var smallLimits = limits{
 	segmentSize:        12 << 10,
+	partitionSize:      40 << 10,
+	groupSize:          128 << 10,
+	maxOpenFileCount:   4,
 	journalStepSize:    4 * sectorSize,
 	initialJournalSize: 18 * sectorSize,
 	maxJournalSize:     22 * sectorSize,

@@ -322,10 +322,9 @@ func (r *recovery) openSegmentForReplay(active *segment) (File, error) {
 	if !errors.Is(err, ErrCorrupt) {
 		return file, err
 	}
-	if err := r.directory.createCorruptionMarker(); err != nil {
+	if err := r.markDamaged(active.getName()); err != nil {
 		return nil, err
 	}
-	r.files.hasCorruptionMarker = true
 	if file, _, err = r.directory.openFile(active.getName(), 0); errors.Is(err, ErrCorrupt) {
 		return r.directory.createFile(active.getName())
 	}

@@ -16,8 +16,16 @@ type KeySet []KeyRange
 
 // Contains reports whether a range has key.
 func (s KeySet) Contains(key Key) bool {
-	index := sort.Search(len(s), func(index int) bool { return s[index].LastSpace >= key.Space })
-	return index < len(s) && s[index].FirstSpace <= key.Space && key.Round <= s[index].ThroughRound
+	lastRound, hasSpace := s.findLastRound(key.Space)
+	return hasSpace && key.Round <= lastRound
+}
+
+func (s KeySet) findLastRound(space uint32) (round uint64, hasSpace bool) {
+	index := sort.Search(len(s), func(index int) bool { return s[index].LastSpace >= space })
+	if index == len(s) || s[index].FirstSpace > space {
+		return 0, false
+	}
+	return s[index].ThroughRound, true
 }
 
 // Union returns the keys of both sets, in as few ranges as possible.

@@ -15,7 +15,9 @@ func (id storeID) drawSalt() uint64  { return uint64(id)<<32 | uint64(rand.Uint3
 
 // listing is a store's files in a directory. It has no file whose name the store cannot produce.
 type listing struct {
-	hasManifest, hasCorruptionMarker, hasProbe bool
+	hasManifest, hasProbe bool
+	// damaged has the names that the corruption markers stand for.
+	damaged map[string]bool
 	// segments are ascending and unopened. Each end is the end of the file.
 	segments       []segment
 	runs           []*run          // Only with their salts.
@@ -25,7 +27,7 @@ type listing struct {
 func isWritten(found segment) bool { return found.end > found.base }
 
 func (l *listing) containsStore() bool {
-	return l.hasManifest || l.hasCorruptionMarker || slices.ContainsFunc(l.segments, isWritten)
+	return l.hasManifest || len(l.damaged) > 0 || slices.ContainsFunc(l.segments, isWritten)
 }
 
 // getWrittenEnd returns the highest end of the files of the written segments from the active one of loaded on, or 0.
@@ -79,13 +81,15 @@ func (d *storeDirectory) listFiles() (*listing, error) {
 	}
 	slices.Sort(names)
 	result := &listing{
-		hasManifest:         slices.Contains(names, manifestName),
-		hasCorruptionMarker: slices.Contains(names, corruptionMarkerName),
-		hasProbe:            slices.Contains(names, probeName),
+		hasManifest: slices.Contains(names, manifestName),
+		damaged:     map[string]bool{},
+		hasProbe:    slices.Contains(names, probeName),
 	}
 	for _, name := range names {
-		if salt, valid := parseSaltedName(name, runNameFormat); valid {
-			result.runs = append(result.runs, &run{salt: salt})
+		if damagedName, valid := parseMarkerName(name); valid {
+			result.damaged[damagedName] = true
+		} else if salt, valid := parseSaltedName(name, runNameFormat); valid {
+			result.runs = append(result.runs, &run{runInfo: runInfo{salt: salt}})
 		} else if salt, valid := parseSaltedName(name, journalNameFormat); valid {
 			result.legacyJournals = append(result.legacyJournals, legacyJournal{salt: salt})
 		} else if found, valid := parseSegmentName(name); valid {

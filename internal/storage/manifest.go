@@ -5,12 +5,13 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sort"
 )
 
 const (
 	manifestMagic = "qcmeshkv"
-	formatVersion = 4
+	formatVersion = 5
+	// unpartitionedFormatVersion has only legacy runs, as do all earlier versions.
+	unpartitionedFormatVersion = 4
 	// legacyJournalFormatVersion has its journal in the data directory. Open upgrades it.
 	legacyJournalFormatVersion = 3
 	// unjournaledFormatVersion has no journal and no store ID, and pads batches to minPaddingUnit.
@@ -31,55 +32,90 @@ type manifest struct {
 	journalSalt   uint64        // That of the journal that has led to logVersion; 0 if there was none.
 	legacyJournal legacyJournal // As decoded.
 	origin        Origin
-	checkpoint    Position  // The runs cover every record before it.
-	segments      []segment // Ascending and never empty. The last one is active.
-	runs          []*run    // Oldest first.
+	checkpoint    Position    // The runs cover every record before it.
+	segments      segmentList // Ascending and never empty. The last one is active.
+	runs          []*run      // Oldest first.
 	pruned        KeySet
 	prunePending  bool // The space of the pruned ranges is not all freed yet.
 	fork          *forkPoint
 
-	frontiers map[uint32]frontier // By space, over all runs. Not stored.
+	// These are not stored.
+	frontiers frontierSet
+	// segmentSize is the size at which the active segment is sealed.
+	segmentSize Position
 }
 
 func (m *manifest) setRuns(runs []*run) {
-	m.runs, m.frontiers = runs, make(map[uint32]frontier, len(m.frontiers))
-	for _, source := range runs {
-		for _, bounds := range source.spaces {
-			m.frontiers[bounds.space] = bounds.join(m.frontiers[bounds.space])
-		}
-	}
+	m.runs, m.frontiers = runs, m.frontiers.withRuns(m.runs, runs)
 }
 
-// findEntry returns the newest entry for key in the runs.
+// findEntry returns the newest entry for key in the runs whose record the log has.
 func (m *manifest) findEntry(key Key, mode readMode, buffer *blockBuffer) (result entry, found bool, err error) {
-	if m.frontiers[key.Space].mayContain(key.Round) {
-		for _, source := range slices.Backward(m.runs) {
-			result, found, err = source.findEntry(key, mode, buffer)
-			if found || err != nil {
-				return result, found, err
+	if !m.frontiers.getFrontier(key.Space).mayContain(key.Round) {
+		return entry{}, false, nil
+	}
+	var passed, excluding *groupFilter
+	searchCount := 0
+	for _, source := range slices.Backward(m.runs) {
+		shared := source.groupFilter.Load()
+		if shared != nil && shared == excluding || !source.coversKey(key) {
+			continue
+		}
+		if searchCount++; mode == readCached && searchCount > maxCachedSearchCount {
+			return entry{}, false, ErrNotCached
+		}
+		if shared != nil && shared != passed {
+			if mayContain, err := shared.mayContain(key, mode, buffer); err != nil {
+				return entry{}, false, err
+			} else if !mayContain {
+				excluding = shared
+				continue
 			}
+			passed = shared
+		}
+		if result, found, err = source.findEntry(key, mode, buffer); err != nil || found && m.segments.hasRecord(result.position) {
+			return result, found, err
+		}
+		if shared == nil {
+			source.missCount.Add(1)
 		}
 	}
 	return entry{}, false, nil
 }
 
+// isConverting reports whether a part of the log has only legacy runs.
+func (m *manifest) isConverting() bool {
+	return slices.ContainsFunc(m.runs, func(listed *run) bool { return listed.isLegacy })
+}
+
 func (m *manifest) getActiveSegment() *segment   { return &m.segments[len(m.segments)-1] }
 func (m *manifest) getSealedSegments() []segment { return m.segments[:len(m.segments)-1] }
 
-// findSegmentIndex selects the first segment that ends after position, or else the active one.
-func (m *manifest) findSegmentIndex(position Position) int {
-	return sort.Search(len(m.segments)-1, func(i int) bool { return m.segments[i].end > position })
-}
-
-// findSegment returns the segment that findSegmentIndex selects. It raises the end of the active
+// findSegment returns the segment that segmentList.findIndex selects. It raises the end of the active
 // one to durable, which the caller must load before it loads the manifest.
 func (m *manifest) findSegment(position, durable Position) segment {
-	index := m.findSegmentIndex(position)
+	index := m.segments.findIndex(position)
 	result := m.segments[index]
 	if index == len(m.segments)-1 {
 		result.end = max(result.end, durable)
 	}
 	return result
+}
+
+// visitLog calls visit for each record from start to end, which was durable before the manifest was loaded.
+func (m *manifest) visitLog(start, end Position, visit func(record) error) error {
+	reader := acquireReader()
+	defer releaseReader(reader)
+	for _, source := range m.segments.selectRange(start, end) {
+		if source.end > end || source.base == m.getActiveSegment().base {
+			source.end = end
+		}
+		reader.reset(source, start, sequentialReadSize)
+		if err := reader.visitRecords(visit); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // getNames returns the set of the listed files' names.
@@ -136,14 +172,17 @@ func appendFields(data []byte, fields ...uint64) []byte {
 	return data
 }
 
+func encodeFlag(isSet bool) uint64 {
+	if isSet {
+		return 1
+	}
+	return 0
+}
+
 func encodeManifest(m *manifest) []byte {
 	data := []byte(manifestMagic)
-	var prunePending uint64
-	if m.prunePending {
-		prunePending = 1
-	}
 	data = appendFields(data, formatVersion, uint64(m.id), uint64(m.logVersion.end), m.logVersion.hash, m.journalSalt)
-	data = appendFields(data, uint64(m.origin), uint64(m.checkpoint), prunePending, uint64(len(m.segments)))
+	data = appendFields(data, uint64(m.origin), uint64(m.checkpoint), encodeFlag(m.prunePending), uint64(len(m.segments)))
 	for _, listed := range m.segments {
 		data = appendFields(data, uint64(listed.base), uint64(listed.end), listed.salt, uint64(len(listed.holes)))
 		for _, skipped := range listed.holes {
@@ -153,6 +192,7 @@ func encodeManifest(m *manifest) []byte {
 	data = appendFields(data, uint64(len(m.runs)))
 	for _, listed := range m.runs {
 		data = appendFields(data, listed.salt, uint64(listed.entryCount), uint64(listed.spaceCount))
+		data = appendFields(data, encodeFlag(listed.isLegacy), uint64(listed.start), uint64(listed.end), uint64(listed.logSize))
 	}
 	data = appendFields(data, uint64(len(m.pruned)))
 	for _, pruned := range m.pruned {
@@ -211,6 +251,23 @@ func (d *fieldDecoder) readSegment(previousEnd Position) segment {
 	return result
 }
 
+func (d *fieldDecoder) readRunInfo(owner *manifest) runInfo {
+	info := runInfo{
+		salt:       d.readField("run salt", 0, math.MaxUint64),
+		entryCount: int(d.readField("run entry count", 1, maxRunEntryCount)),
+		spaceCount: int(d.readField("run space count", 1, maxRunEntryCount)),
+	}
+	if owner.version <= unpartitionedFormatVersion {
+		info.isLegacy, info.end = true, owner.checkpoint
+		return info
+	}
+	info.isLegacy = d.readField("run is legacy", 0, 1) == 1
+	info.start = d.readPosition("run start", 0, owner.checkpoint)
+	info.end = d.readPosition("run end", info.start, owner.checkpoint)
+	info.logSize = d.readPosition("run log size", 0, info.end-info.start)
+	return info
+}
+
 func (d *fieldDecoder) readPrunedRanges() (pruned KeySet) {
 	var lowestSpace uint64
 	for range d.readCount("pruned range count", 0) {
@@ -253,7 +310,7 @@ func decodeManifest(block []byte) (*manifest, error) {
 		result.id = storeID(decoder.readField("store ID", 0, math.MaxUint32))
 		result.legacyJournal.salt = decoder.readField("journal salt", 0, math.MaxUint64)
 		result.legacyJournal.size = int64(decoder.readField("journal size", 0, maxLegacyJournalSize))
-	case formatVersion:
+	case unpartitionedFormatVersion, formatVersion:
 		result.id = storeID(decoder.readField("store ID", 0, math.MaxUint32))
 		result.logVersion = decoder.readLogVersion(0)
 		result.journalSalt = decoder.readField("journal salt", 0, math.MaxUint64)
@@ -269,14 +326,10 @@ func decodeManifest(block []byte) (*manifest, error) {
 		previousEnd = result.getActiveSegment().end
 	}
 	for range decoder.readCount("run count", 0) {
-		result.runs = append(result.runs, &run{
-			salt:       decoder.readField("run salt", 0, math.MaxUint64),
-			entryCount: int(decoder.readField("run entry count", 1, maxRunEntryCount)),
-			spaceCount: int(decoder.readField("run space count", 1, maxRunEntryCount)),
-		})
+		result.runs = append(result.runs, &run{runInfo: decoder.readRunInfo(result)})
 	}
 	result.pruned = decoder.readPrunedRanges()
-	if result.version == formatVersion && len(decoder.data) > 0 {
+	if result.version >= unpartitionedFormatVersion && len(decoder.data) > 0 {
 		result.fork = decoder.readForkPoint()
 	}
 	if decoder.err != nil {

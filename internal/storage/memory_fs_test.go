@@ -379,6 +379,8 @@ func (f *memoryFile) ReadCachedAt(buffer []byte, offset int64) bool {
 	return count == len(buffer) && offset/sectorSize%4 != 0
 }
 
+func (*memoryFile) Prefetch(int64, int64) {}
+
 func (f *memoryFile) GetSize() (size int64, err error) {
 	err = f.runLocked(func() error {
 		size = int64(len(f.node.cache))

@@ -18,7 +18,7 @@ func (s *Store) runPeriodically(interval time.Duration, work func() error) {
 	timer := time.AfterFunc(interval, due.notify)
 	defer timer.Stop()
 	s.runWorker(due, func() error {
-		defer timer.Reset(interval)
+		timer.Reset(interval)
 		return work()
 	})
 }
@@ -37,23 +37,36 @@ func (s *Store) evictExpired() error {
 	return nil
 }
 
-// checkFiles fails unless the next Open would find the files that the store has open. Writes to a
-// deleted file succeed, so nothing else reveals that they will be lost.
-func (s *Store) checkFiles() error {
+// fileMonitor notices when the next Open would not find the store's files. Writes to a deleted file
+// succeed, so nothing else reveals that they will be lost.
+type fileMonitor struct {
+	store     *Store
+	nextIndex int // Among the segments, followed by the runs.
+}
+
+// checkFiles checks the manifest, the active segment, and the next monitorBatchCount of all files.
+func (c *fileMonitor) checkFiles() error {
+	s := c.store
 	s.manifestMutex.Lock()
 	current, err := s.manifest.Load(), s.directory.checkManifest()
 	s.manifestMutex.Unlock()
 	if err != nil {
 		return err
 	}
-	for _, listed := range current.segments {
-		err = errors.Join(err, s.directory.checkFile(listed.file, listed.getName(), int64(listed.end-listed.base)))
-	}
-	for _, listed := range current.runs {
-		err = errors.Join(err, s.directory.checkFile(listed.file, listed.getName(), listed.getFileSize()))
+	err = s.checkActiveSegment()
+	fileCount := len(current.segments) + len(current.runs)
+	for range min(monitorBatchCount, fileCount) {
+		index := c.nextIndex % fileCount
+		if c.nextIndex = index + 1; index < len(current.segments) {
+			listed := current.segments[index]
+			err = errors.Join(err, s.directory.checkFile(listed.file, listed.getName(), int64(listed.end-listed.base)))
+		} else {
+			listed := current.runs[index-len(current.segments)]
+			err = errors.Join(err, s.directory.checkFile(listed.file, listed.getName(), listed.getFileSize()))
+		}
 	}
 	if s.manifest.Load() != current {
-		return nil // Compaction may have removed a file; the next call checks again.
+		return nil // Compaction may have removed a file; a later call checks again.
 	}
 	return err
 }

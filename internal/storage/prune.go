@@ -1,6 +1,19 @@
 package storage
 
-import "slices"
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+)
+
+// Commits wait while the file system frees a segment's blocks. So a deletion of minPausingSize bytes or more is followed by a
+// pause of deletionPauseRatio times its duration, up to maxDeletionPause. See journal/decisions/proportional-pruning.md.
+const (
+	minPausingSize     = 1 << 20
+	deletionPauseRatio = 9
+	maxDeletionPause   = time.Second
+)
 
 // Prune drops keys. Get and GetFingerprint report them as absent from now on; scans may return their
 // records until the space is freed, in the background. Ranges only grow, and repeating one does no I/O.
@@ -22,8 +35,8 @@ func (s *Store) Prune(keys KeySet) {
 func (s *Store) getPruned() KeySet { return *s.pruned.Load() }
 
 // GetRelocationEnd returns how far a scan must continue to see the keys of the segments that
-// pruning has removed since Open: the end of the last record that was relocated from such a
-// segment, or that superseded one of its records; 0 if there is none. The position is durable,
+// pruning has removed since Open: at least the end of the last record that was relocated from such a
+// segment, or that superseded one of its records; 0 before any removal. The position is durable,
 // and it is raised before the segment vanishes from scans.
 func (s *Store) GetRelocationEnd() Position { return Position(s.relocationEnd.Load()) }
 
@@ -85,33 +98,47 @@ func (s *Store) pruneIfRequested() error {
 	s.mutex.Unlock()
 
 	// The rotation comes first, so that the Puts before Prune are durable before any effect of Prune is.
-	if err := s.rotateAndFlush(); err != nil {
-		return err
-	}
-	if err := s.updateManifest(func(next *manifest) { next.pruned, next.prunePending = pruned, true }); err != nil {
-		return err
-	}
-	candidates, err := s.findSparseSegments()
-	if err != nil {
-		return err
-	}
-	for _, candidate := range candidates {
-		if err := s.removeSegment(candidate); err != nil {
+	if !slices.Equal(pruned, s.manifest.Load().pruned) {
+		if err := s.rotateAndFlush(); err != nil {
 			return err
 		}
+		if err := s.updateManifest(func(next *manifest) { next.pruned, next.prunePending = pruned, true }); err != nil {
+			return err
+		}
+	}
+	return s.freePrunedSpace()
+}
+
+// freePrunedSpace removes segments and rewrites runs. It returns early if another call will follow.
+func (s *Store) freePrunedSpace() error {
+	planned := s.manifest.Load()
+	targets, err := s.prunePlanner.planRemovals(planned, s.options.limits, s.startJob())
+	if err != nil || s.postponeRemovals(targets) {
+		return err
+	}
+	for len(targets) > 0 {
+		count := countRemovalBatch(targets, planned.segmentSize)
+		if err := s.removeSegments(targets[:count], planned.checkpoint); err != nil {
+			return err
+		}
+		targets = targets[count:]
 		// A newer range restarts the pass, which would otherwise relocate its records.
 		if err := s.compactIndex(); err != nil || s.isPruneRequested() {
 			return err
 		}
 	}
+	s.pruneDelay = pruneDelay{}
 	// The index is rewritten last, because its new runs need the disk space that the segments freed.
-	runs := s.manifest.Load().runs
-	if len(s.selectRunsThatFit(runs)) < len(runs) {
-		return nil // The prune remains pending, so the next one or the next start repeats this step.
+	for _, usage := range s.manifest.Load().planRunRewrites(s.options.limits) {
+		inputs := s.selectRunsThatFit([]*run{usage.file})
+		if len(inputs) == 0 {
+			return nil // The prune remains pending, so the next one or the next start repeats this step.
+		}
+		if err := s.replaceRuns(inputs); err != nil {
+			return err
+		}
 	}
-	if err := s.replaceRuns(runs); err != nil {
-		return err
-	}
+	s.compactorSignal.notify() // The shrunken runs may be due for a merge.
 	return s.updateManifest(func(next *manifest) { next.prunePending = false })
 }
 
@@ -121,63 +148,67 @@ func (s *Store) isPruneRequested() bool {
 	return s.pruneRequested
 }
 
-// findSparseSegments returns the segments that are worth rewriting. It writes nothing.
-func (s *Store) findSparseSegments() ([]segment, error) {
-	current := s.manifest.Load()
-	liveSizes := make([]Position, len(current.segments))
-	job := s.options.Pacing.StartJob()
-	err := mergeRuns(current.runs, func(live *entry) error {
-		job.RecordStep()
-		if current.pruned.Contains(live.getKey()) {
-			return nil
-		}
-		if index := current.findSegmentIndex(live.position); live.position >= current.segments[index].base {
-			liveSizes[index] += Position(live.getSize())
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	var candidates []segment
-	for i, sealed := range current.getSealedSegments() {
-		if sealed.end <= current.checkpoint && liveSizes[i]*100 < (sealed.end-sealed.base)*maxLivePercent {
-			candidates = append(candidates, sealed)
+// countRemovalBatch returns the number of targets in the next batch, at least 1. A nearly full disk must
+// hold a batch's relocated records, so those are few, and the segments without any are deleted before.
+func countRemovalBatch(targets []fileUsage[segment], segmentSize Position) int {
+	relocatedSize := targets[0].liveSize
+	for count := 1; count < min(len(targets), maxRemovalBatchCount); count++ {
+		relocatedSize += targets[count].liveSize
+		if relocatedSize > segmentSize/2 || relocatedSize > 0 && targets[0].liveSize == 0 {
+			return count
 		}
 	}
-	return candidates, nil
+	return min(len(targets), maxRemovalBatchCount)
 }
 
-// removeSegment relocates the live records of target, and deletes it once every record that
-// replaces one of its records is durable.
-func (s *Store) removeSegment(target segment) error {
-	var block blockBuffer
-	replacementEnd, batchStart := s.GetRelocationEnd(), target.base
-	job := s.options.Pacing.StartJob()
-	err := newSegmentReader(target, target.base).visitRecords(func(next record) error {
-		job.RecordStep()
-		end, err := s.relocateRecord(next, &block)
-		replacementEnd = max(replacementEnd, end)
-		if err != nil || next.getEnd()-batchStart < relocationBatchSize {
-			return err
+// removeSegments relocates the live records of targets, and deletes them once the segments have every record that
+// replaces one of theirs. It does not read a segment without live records. checkpoint is the one that planRemovals saw.
+func (s *Store) removeSegments(targets []fileUsage[segment], checkpoint Position) error {
+	replacementEnd, isTarget := s.GetRelocationEnd(), map[Position]bool{}
+	for _, target := range targets {
+		end := checkpoint
+		if isTarget[target.file.base] = true; target.liveSize > 0 {
+			var err error
+			if end, err = s.relocateSegment(target.file); err != nil {
+				return err
+			}
 		}
-		batchStart = next.getEnd()
-		return s.writeThrough(replacementEnd)
-	})
-	if err != nil {
-		return err
+		replacementEnd = max(replacementEnd, end)
 	}
 	if err := s.writeThrough(replacementEnd); err != nil {
 		return err
 	}
 	s.relocationEnd.Store(uint64(replacementEnd))
-	err = s.updateManifest(func(next *manifest) {
-		next.segments = slices.DeleteFunc(next.segments, func(listed segment) bool { return listed.base == target.base })
+	err := s.updateManifest(func(next *manifest) {
+		next.segments = slices.DeleteFunc(next.segments, func(listed segment) bool { return isTarget[listed.base] })
 	})
 	if err != nil {
 		return err
 	}
-	return s.directory.discardFile(target.file, target.getName())
+	for _, target := range targets {
+		start := time.Now()
+		err = errors.Join(err, s.directory.discardFile(target.file.file, target.file.getName()))
+		if target.size >= minPausingSize {
+			_ = s.sleepUntil(time.Now().Add(min(deletionPauseRatio*time.Since(start), maxDeletionPause))) // Close only ends the pauses.
+		}
+	}
+	return err
+}
+
+// relocateSegment appends the live records of target again. It returns the end of the last record that replaces one of them.
+func (s *Store) relocateSegment(target segment) (replacementEnd Position, err error) {
+	var block blockBuffer
+	step := s.startJob()
+	err = newSegmentReader(target, target.base).visitRecords(func(next record) error {
+		end, err := s.relocateRecord(next, &block)
+		replacementEnd = max(replacementEnd, end)
+		if err != nil || replacementEnd < s.getDurable()+relocationBatchSize {
+			return cmp.Or(err, step())
+		}
+		s.Commit()
+		return s.waitUntil(func() bool { return s.getDurable() >= replacementEnd })
+	})
+	return replacementEnd, err
 }
 
 // relocateRecord appends source again if it is the latest record of its key. It returns the end

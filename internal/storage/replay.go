@@ -87,7 +87,7 @@ func (r *recovery) replayActiveSegment() (intactSize int64, err error) {
 	end := max(r.end, active.base)
 	r.end = end
 	if end < active.end {
-		return 0, newCorruptionError("log ends at position %d, but was durable up to %d", end, active.end)
+		return 0, attributeDamage(active.getName(), newCorruptionError("log ends at position %d, but was durable up to %d", end, active.end))
 	}
 	active.end = end
 	paddedEnd := active.base + alignToSector(end-active.base)
@@ -122,7 +122,7 @@ func checkTornBatch(reader *segmentReader) error {
 			return err
 		}
 		if next.tag&batchStartFlag != 0 {
-			return newCorruptionError("damage at position %d precedes the batch at %d", damageStart, next.position)
+			return attributeDamage(reader.segment.getName(), newCorruptionError("damage at position %d precedes the batch at %d", damageStart, next.position))
 		}
 	}
 }

@@ -1,54 +1,73 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"sort"
+	"sync/atomic"
 )
 
 const (
-	runNameFormat       = "%016x.run"
-	entrySize           = 32
-	spaceRangeSize      = keySize + 16
-	leafEntryCount      = 64
-	leafBlockSize       = leafEntryCount*entrySize + checksumSize
-	partitionEntryCount = 128 * leafEntryCount
-	filterEntryCount    = 40
-	filterSize          = 60
-	filterBlockSize     = filterSize + checksumSize
-	filterProbeCount    = 6
+	runNameFormat     = "%016x.run"
+	entrySize         = 32
+	leafEntryCount    = 64
+	leafBlockSize     = leafEntryCount*entrySize + checksumSize
+	sectionEntryCount = 128 * leafEntryCount
+	filterEntryCount  = 40
+	filterSize        = 60
+	filterBlockSize   = filterSize + checksumSize
+	filterProbeCount  = 6
+	// predecessorFlag is runEntry.hasPredecessor, in the field of the value length.
+	predecessorFlag = MaxValueSize + 1
 )
 
-// run is an immutable index file with one entry per key, sorted by key. Only its footer is in memory.
+// run is an immutable index file with the latest entry of each key in a range of the log, sorted by key.
+// Only its footer is in memory. An entry counts only while the log has its record.
 type run struct {
+	runInfo
+	file        File
+	sectionKeys []Key
+	spaces      spaceTable
+
+	// groupFilter, if set, has all keys of the run.
+	groupFilter atomic.Pointer[groupFilter]
+	// missCount is the number of searches that have found nothing in the run.
+	missCount atomic.Int64
+}
+
+// runInfo is the manifest's description of a run.
+type runInfo struct {
 	salt       uint64
 	entryCount int
 	spaceCount int
-
-	file          File
-	partitionKeys []Key
-	spaces        []spaceRange // Ascending.
+	// isLegacy marks a run of format 4 or earlier, which serves only lookups. The range of each legacy
+	// run is that of all of them together.
+	isLegacy   bool
+	start, end Position
+	// logSize is the part of that range that the segments had when the run was written.
+	logSize Position
 }
 
-// spaceRange bounds the rounds that a run holds for one space.
-type spaceRange struct {
-	space  uint32
-	lowest uint64
-	frontier
+// runEntry is an entry of a run.
+type runEntry struct {
+	entry
+	// hasPredecessor means that the run omits an earlier record of the key.
+	hasPredecessor bool
 }
 
-// blockBuffer has room for any block of a partition.
+// blockBuffer has room for any block of a section.
 type blockBuffer [leafBlockSize]byte
 
-// partitionLayout gives the file offsets of a partition's blocks.
-type partitionLayout struct {
+// sectionLayout gives the file offsets of a section's blocks.
+type sectionLayout struct {
 	entryCount, leafCount, filterCount    int
 	start, fenceOffset, filterOffset, end int
 }
 
 func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
 
-func computeLayout(start, entryCount int) partitionLayout {
-	layout := partitionLayout{
+func computeLayout(start, entryCount int) sectionLayout {
+	layout := sectionLayout{
 		start:       start,
 		entryCount:  entryCount,
 		leafCount:   divideRoundingUp(entryCount, leafEntryCount),
@@ -60,15 +79,15 @@ func computeLayout(start, entryCount int) partitionLayout {
 	return layout
 }
 
-var fullPartitionSize = computeLayout(0, partitionEntryCount).end
+var fullSectionSize = computeLayout(0, sectionEntryCount).end
 
 // locateLeaves returns the file range of up to count leaf blocks, from the one with index first.
-func (l *partitionLayout) locateLeaves(first, count int) (offset, size int) {
+func (l *sectionLayout) locateLeaves(first, count int) (offset, size int) {
 	offset = l.start + first*leafBlockSize
 	return offset, min(count*leafBlockSize, l.fenceOffset-offset)
 }
 
-// filter is one block of a partition's Bloom filter.
+// filter is one block of a section's Bloom filter.
 type filter [filterSize]byte
 
 func selectFilter(hash uint64, filterCount int) int {
@@ -100,25 +119,39 @@ func (f *filter) mayContain(hash uint64) bool {
 	return true
 }
 
-func appendEntry(buffer []byte, source *entry) []byte {
-	buffer = littleEndian.AppendUint32(appendKey(buffer, source.getKey()), source.valueLength)
+func appendEntry(buffer []byte, source *runEntry) []byte {
+	length := source.valueLength
+	if source.hasPredecessor {
+		length |= predecessorFlag
+	}
+	buffer = littleEndian.AppendUint32(appendKey(buffer, source.getKey()), length)
 	return littleEndian.AppendUint64(littleEndian.AppendUint64(buffer, source.fingerprint), uint64(source.position))
 }
 
-func decodeEntry(data []byte) entry {
-	return newEntry(decodeKey(data), littleEndian.Uint64(data[16:]), Position(littleEndian.Uint64(data[24:])), littleEndian.Uint32(data[12:]))
+func decodeEntry(data []byte) runEntry {
+	length := littleEndian.Uint32(data[keySize:])
+	decoded := newEntry(decodeKey(data), littleEndian.Uint64(data[16:]), Position(littleEndian.Uint64(data[24:])), length&MaxValueSize)
+	return runEntry{decoded, length&predecessorFlag != 0}
 }
 
-func (r *run) getName() string        { return fmt.Sprintf(runNameFormat, r.salt) }
-func (r *run) getPartitionCount() int { return divideRoundingUp(r.entryCount, partitionEntryCount) }
+// isPartition reports whether the run is too large to be merged with younger ones.
+func (r *run) isPartition(thresholds *limits) bool {
+	return r.isLegacy || r.end-r.start >= thresholds.partitionSize
+}
 
-func (r *run) getLayout(partition int) partitionLayout {
-	return computeLayout(partition*fullPartitionSize, min(partitionEntryCount, r.entryCount-partition*partitionEntryCount))
+// overlaps reports whether the run's range has a part of the log from start to end.
+func (r *run) overlaps(start, end Position) bool { return r.start < end && start < r.end }
+
+func (r *run) getName() string      { return fmt.Sprintf(runNameFormat, r.salt) }
+func (r *run) getSectionCount() int { return divideRoundingUp(r.entryCount, sectionEntryCount) }
+
+func (r *run) getLayout(section int) sectionLayout {
+	return computeLayout(section*fullSectionSize, min(sectionEntryCount, r.entryCount-section*sectionEntryCount))
 }
 
 func (r *run) locateFooter() (offset, size int) {
-	count := r.getPartitionCount()
-	return r.getLayout(count - 1).end, count*keySize + r.spaceCount*spaceRangeSize + checksumSize
+	count := r.getSectionCount()
+	return r.getLayout(count - 1).end, count*keySize + r.spaceCount*getSpaceRowSize(r.isLegacy) + checksumSize
 }
 
 func (r *run) getFileSize() int64 {
@@ -129,7 +162,10 @@ func (r *run) getFileSize() int64 {
 func (r *run) readBytes(mode readMode, buffer []byte, offset int) error {
 	data, err := mode.read(r.file, buffer, int64(offset))
 	if err == nil && len(data) < len(buffer) {
-		return newCorruptionError("%s ends before offset %d", r.getName(), offset+len(buffer))
+		err = newCorruptionError("%s ends before offset %d", r.getName(), offset+len(buffer))
+	}
+	if errors.Is(err, ErrCorrupt) {
+		return attributeDamage(r.getName(), err)
 	}
 	return err
 }
@@ -137,7 +173,7 @@ func (r *run) readBytes(mode readMode, buffer []byte, offset int) error {
 func (r *run) getPayload(block []byte, offset int) ([]byte, error) {
 	payload, valid := verifyBlock(block, r.salt, uint64(offset))
 	if !valid {
-		return nil, newCorruptionError("checksum mismatch at offset %d of %s", offset, r.getName())
+		return nil, attributeDamage(r.getName(), newCorruptionError("checksum mismatch at offset %d of %s", offset, r.getName()))
 	}
 	return payload, nil
 }
@@ -156,26 +192,18 @@ func (r *run) loadFooter() error {
 	if err != nil {
 		return err
 	}
-	r.partitionKeys = make([]Key, r.getPartitionCount())
-	for i := range r.partitionKeys {
-		r.partitionKeys[i], data = decodeKey(data), data[keySize:]
+	r.sectionKeys = make([]Key, r.getSectionCount())
+	for i := range r.sectionKeys {
+		r.sectionKeys[i], data = decodeKey(data), data[keySize:]
 	}
-	r.spaces = make([]spaceRange, r.spaceCount)
-	for i := range r.spaces {
-		lowest := decodeKey(data)
-		r.spaces[i] = spaceRange{space: lowest.Space, lowest: lowest.Round, frontier: frontier{littleEndian.Uint64(data[keySize:]), littleEndian.Uint64(data[keySize+8:])}}
-		data = data[spaceRangeSize:]
-	}
+	r.spaces = decodeSpaceTable(data, r.isLegacy)
 	return nil
 }
 
+// coversKey reads nothing.
 func (r *run) coversKey(key Key) bool {
-	index := sort.Search(len(r.spaces), func(i int) bool { return r.spaces[i].space >= key.Space })
-	if index == len(r.spaces) {
-		return false
-	}
-	bounds := r.spaces[index]
-	return bounds.space == key.Space && bounds.lowest <= key.Round && bounds.mayContain(key.Round)
+	index := r.spaces.findRow(key.Space)
+	return index < len(r.spaces) && r.spaces[index].space == key.Space && r.spaces[index].coversRound(key.Round)
 }
 
 // findFloor returns the index of the last of count ascending keys that is at most key, or else 0.
@@ -183,29 +211,54 @@ func findFloor(count int, key Key, getKey func(int) Key) int {
 	return sort.Search(count-1, func(i int) bool { return key.IsLess(getKey(i + 1)) })
 }
 
-// findEntry reads nothing for a key outside the run's ranges, usually one block for another
-// absent key, and three blocks for a present key.
+func (r *run) findSection(key Key) int {
+	return findFloor(len(r.sectionKeys), key, func(i int) Key { return r.sectionKeys[i] })
+}
+
+// findEntry usually reads one block for an absent key, and three for a present one.
 func (r *run) findEntry(key Key, mode readMode, buffer *blockBuffer) (result entry, found bool, err error) {
-	if !r.coversKey(key) {
-		return entry{}, false, nil
-	}
-	layout := r.getLayout(findFloor(len(r.partitionKeys), key, func(i int) Key { return r.partitionKeys[i] }))
-	hash := hashKey(key, r.salt)
+	layout, hash := r.getLayout(r.findSection(key)), hashKey(key, r.salt)
 	data, err := r.readBlock(mode, buffer[:filterBlockSize], layout.filterOffset+selectFilter(hash, layout.filterCount)*filterBlockSize)
 	if err != nil || !(*filter)(data).mayContain(hash) {
 		return entry{}, false, err
 	}
-	data, err = r.readBlock(mode, buffer[:layout.filterOffset-layout.fenceOffset], layout.fenceOffset)
+	result, _, err = r.findFloorEntry(key, mode, buffer)
+	return result, err == nil && result.getKey() == key, err
+}
+
+// findFloorEntry returns the last entry whose key is at most key, or else the first, and the number of entries before it.
+func (r *run) findFloorEntry(key Key, mode readMode, buffer *blockBuffer) (result entry, rank int, err error) {
+	section := r.findSection(key)
+	layout := r.getLayout(section)
+	data, err := r.readBlock(mode, buffer[:layout.filterOffset-layout.fenceOffset], layout.fenceOffset)
 	if err != nil {
-		return entry{}, false, err
+		return entry{}, 0, err
 	}
 	leaf := findFloor(layout.leafCount, key, func(i int) Key { return decodeKey(data[i*keySize:]) })
 	offset, size := layout.locateLeaves(leaf, 1)
 	data, err = r.readBlock(mode, buffer[:size], offset)
 	if err != nil {
-		return entry{}, false, err
+		return entry{}, 0, err
 	}
 	index := findFloor(len(data)/entrySize, key, func(i int) Key { return decodeKey(data[i*entrySize:]) })
-	result = decodeEntry(data[index*entrySize:])
-	return result, result.getKey() == key, nil
+	return decodeEntry(data[index*entrySize:]).entry, section*sectionEntryCount + leaf*leafEntryCount + index, nil
+}
+
+// countUnpruned returns the number of entries outside pruned. The run must not be a legacy one.
+func (r *run) countUnpruned(pruned KeySet) (count int, err error) {
+	var buffer blockBuffer
+	for index, row := range r.spaces {
+		first, end := r.spaces.getRanks(index)
+		switch through, isPruned := pruned.findLastRound(row.space); {
+		case !isPruned || through < row.lowest:
+			count += end - first
+		case through < row.highest:
+			_, rank, err := r.findFloorEntry(Key{Space: row.space, Round: through}, readBlocking, &buffer)
+			if err != nil {
+				return 0, err
+			}
+			count += end - rank - 1
+		}
+	}
+	return count, nil
 }

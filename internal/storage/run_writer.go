@@ -5,26 +5,27 @@ import (
 	"slices"
 )
 
-// runWriter streams ascending entries to a run file, one partition at a time.
+// runWriter streams ascending entries to a run file, one section at a time.
 type runWriter struct {
 	directory *storeDirectory
 	run       *run
-	entries   []entry // The current partition.
+	entries   []runEntry // The current section.
 	filters   []filter
 	buffer    []byte
 	offset    uint64
+	// times must have each space before its first entry is added.
+	times spaceTimes
 }
 
-// writeRun creates a synced run from the entries that produce adds. The result is empty if there
-// are none.
-func (d *storeDirectory) writeRun(produce func(*runWriter) error) ([]*run, error) {
-	created := &run{}
+// writeRun creates a synced run with the range of info, from the entries that produce adds. The result is empty if there are none.
+func (d *storeDirectory) writeRun(info runInfo, times spaceTimes, produce func(*runWriter) error) ([]*run, error) {
+	created := &run{runInfo: info}
 	var err error
 	created.salt, created.file, err = d.createSaltedFile(runNameFormat)
 	if err != nil {
 		return nil, err
 	}
-	writer := &runWriter{directory: d, run: created}
+	writer := &runWriter{directory: d, run: created, times: times}
 	err = produce(writer)
 	if err == nil {
 		err = writer.finishRun()
@@ -32,24 +33,32 @@ func (d *storeDirectory) writeRun(produce func(*runWriter) error) ([]*run, error
 	if err != nil || created.entryCount == 0 {
 		return nil, errors.Join(err, d.discardFile(created.file, created.getName()))
 	}
+	created.file = d.addToPool(created.getName(), created.file)
 	return []*run{created}, nil
 }
 
-func (w *runWriter) addEntry(added *entry) error {
+func (d *storeDirectory) discardRuns(runs []*run) (err error) {
+	for _, discarded := range runs {
+		err = errors.Join(err, d.discardFile(discarded.file, discarded.getName()))
+	}
+	return err
+}
+
+func (w *runWriter) addEntry(added *runEntry) error {
 	w.entries = append(w.entries, *added)
-	if len(w.entries) < partitionEntryCount {
+	if len(w.entries) < sectionEntryCount {
 		return nil
 	}
-	if err := w.writePartition(); err != nil {
+	if err := w.writeSection(); err != nil {
 		return err
 	}
 	// A log commit can queue behind the unsynced bytes of a run, so they are kept few.
 	return w.run.file.Sync()
 }
 
-func (w *runWriter) writePartition() error {
+func (w *runWriter) writeSection() error {
 	w.extendFooter()
-	if err := w.writeBytes(w.encodePartition()); err != nil {
+	if err := w.writeBytes(w.encodeSection()); err != nil {
 		return err
 	}
 	w.entries = w.entries[:0]
@@ -61,17 +70,17 @@ func (w *runWriter) extendFooter() {
 	for i := range w.entries {
 		next := &w.entries[i]
 		if len(spaces) == 0 || spaces[len(spaces)-1].space != next.space {
-			spaces = append(spaces, spaceRange{space: next.space, lowest: next.round})
+			spaces = append(spaces, spaceRow{space: next.space, lowest: next.round, times: w.times[next.space]})
 		}
 		last := &spaces[len(spaces)-1]
-		last.frontier = last.join(newFrontier(next.round))
+		last.frontier, last.endRank = last.join(newFrontier(next.round)), w.run.entryCount+i+1
 	}
 	w.run.spaces, w.run.spaceCount = spaces, len(spaces)
-	w.run.partitionKeys = append(w.run.partitionKeys, w.entries[0].getKey())
+	w.run.sectionKeys = append(w.run.sectionKeys, w.entries[0].getKey())
 	w.run.entryCount += len(w.entries)
 }
 
-func (w *runWriter) encodePartition() []byte {
+func (w *runWriter) encodeSection() []byte {
 	layout, salt := computeLayout(0, len(w.entries)), w.run.salt
 	w.buffer = resizeBuffer(w.buffer, layout.end)
 	data := w.buffer[:0]
@@ -107,18 +116,16 @@ func (w *runWriter) writeBytes(data []byte) error {
 
 func (w *runWriter) finishRun() error {
 	if len(w.entries) > 0 {
-		if err := w.writePartition(); err != nil {
+		if err := w.writeSection(); err != nil {
 			return err
 		}
 	}
 	footer := w.buffer[:0]
-	for _, key := range w.run.partitionKeys {
+	for _, key := range w.run.sectionKeys {
 		footer = appendKey(footer, key)
 	}
-	for _, bounds := range w.run.spaces {
-		footer = littleEndian.AppendUint64(appendKey(footer, Key{Space: bounds.space, Round: bounds.lowest}), bounds.highest)
-		footer = littleEndian.AppendUint64(footer, bounds.present)
-	}
+	footer = appendSpaceTable(footer, w.run.spaces)
+	w.run.spaces, w.run.sectionKeys = slices.Clone(w.run.spaces), slices.Clone(w.run.sectionKeys) // without spare capacity
 	if err := w.writeBytes(sealBlock(footer, 0, w.run.salt, w.offset)); err != nil {
 		return err
 	}

@@ -6,22 +6,38 @@ import (
 	"slices"
 )
 
-// salvageGap separates new positions from those of any lost suffix of the log.
-const salvageGap = 1 << 40
+const (
+	// salvageGap separates new positions from those of any lost suffix of the log.
+	salvageGap = 1 << 40
+	// A salvage that discovers more than maxLocalAttemptCount further damaged files reads all files.
+	maxLocalAttemptCount = 8
+	// maxMissingRecordCount bounds the memory for the lost records of a run. It exceeds the records of a segment.
+	maxMissingRecordCount = 1 << 20
+)
 
 // MayHaveBeenSalvaged is true if any Open of any release has salvaged the store. It is also true once the store has written salvageGap bytes.
 func (s *Store) MayHaveBeenSalvaged() bool { return s.GetEnd() >= salvageGap }
 
-// salvager rebuilds the manifest and the index from every record that verifies.
+// salvager builds recovery.manifest from the files that are not known to be damaged, and from the
+// records that verify in the others. It changes no byte of any segment: damaged ranges become
+// holes, so the surviving records keep their positions. See journal/decisions/local-repair.md.
 type salvager struct {
 	*recovery
-	sorter entrySorter
+	// previous has no segment if the manifest is unreadable. Its files are closed.
+	previous *manifest
+	// salvaged has the segments that remain.
+	salvaged []segment
+	// runs has those of previous that could be opened.
+	runs             []*run
+	hasCorruptFooter bool
+	// lostEntries has the results of listLostEntries.
+	lostEntries map[*run][]runEntry
 }
 
-// salvageStore rebuilds a corrupt store from the records that verify. It changes no byte of any
-// segment: damaged ranges become holes, so the surviving records keep their positions.
-func (r *recovery) salvageStore() error {
-	if !r.manifest.hasStoreID() {
+// salvageStore recovers from the damage to a file, to those with markers, and to any that it then discovers.
+func (r *recovery) salvageStore(damagedName string) error {
+	previous := r.manifest
+	if !previous.hasStoreID() {
 		if err := r.files.checkOneLog(); err != nil {
 			return err
 		}
@@ -29,49 +45,65 @@ func (r *recovery) salvageStore() error {
 			r.directory.id = getStoreID(r.files.segments[count-1].salt)
 		}
 	}
-	locator := r.newDamageLocator()
-	if locator != nil {
-		defer locator.closeFiles()
+	canLocateDamage := r.canLocateDamage()
+	// Open would verify all of a small store anyway, and legacy runs have no ranges of their own.
+	if previous.version < formatVersion || previous.isConverting() || previous.getLogSize() <= r.limits.maxVerifiedSize {
+		damagedName = allFiles
 	}
-	// After a crash from here on, the marker restarts the salvage.
-	if err := r.directory.createCorruptionMarker(); err != nil {
-		return err
-	}
-	r.files.hasCorruptionMarker = true
-	known := slices.Concat(r.files.segments, r.manifest.segments)
-	r.manifest.closeFiles()
-	// The pruned ranges are dropped, because the records that gave their spaces a meaning may be
-	// lost. The caller prunes again what still applies.
-	r.manifest = &manifest{origin: OriginSalvaged}
 	r.recent = nil
-	if err := r.directory.removeFiles(r.files.getRunNames()); err != nil {
-		return err
-	}
-	state := salvager{recovery: r}
-	written := slices.DeleteFunc(slices.Clone(r.files.segments), func(s segment) bool { return !isWritten(s) })
-	for i, found := range written {
-		if i+1 < len(written) {
-			found.end = min(found.end, written[i+1].base)
-		}
-		if err := state.salvageSegment(found); err != nil {
+	for attemptCount := 1; ; attemptCount++ {
+		// After a crash from here on, the marker restarts the salvage.
+		if err := r.markDamaged(damagedName); err != nil {
 			return err
 		}
+		r.manifest.closeFiles()
+		// The pruned ranges are dropped, because the records that gave their spaces a meaning may be
+		// lost. The caller prunes again what still applies.
+		r.manifest = &manifest{origin: OriginSalvaged}
+		err := (&salvager{recovery: r, previous: previous, lostEntries: map[*run][]runEntry{}}).salvageFiles(canLocateDamage)
+		if !errors.Is(err, ErrCorrupt) || r.files.damaged[allFiles] {
+			return err
+		}
+		if damagedName = getDamagedName(err); r.files.damaged[damagedName] || attemptCount > maxLocalAttemptCount {
+			damagedName = allFiles
+		}
 	}
-	if err := state.salvageJournal(known); err != nil {
+}
+
+func (s *salvager) salvageFiles(canLocateDamage bool) error {
+	written := slices.DeleteFunc(slices.Clone(s.files.segments), func(found segment) bool { return !isWritten(found) })
+	for i := 1; i < len(written); i++ {
+		written[i-1].end = min(written[i-1].end, written[i].base)
+	}
+	known := slices.Concat(s.files.segments, s.previous.segments)
+	if err := s.addSegments(written); err != nil {
 		return err
 	}
-	if err := state.flushEntries(); err != nil {
+	if err := s.salvageJournal(known); err != nil {
 		return err
-	}
-	r.manifest.setRuns(r.manifest.runs)
-	if locator != nil {
-		r.damage = locator.locateDamage(r.manifest)
 	}
 	var highest Position
-	for _, listed := range slices.Concat(known, r.manifest.segments) {
+	for _, listed := range slices.Concat(known, s.salvaged) {
 		highest = max(highest, listed.end)
 	}
-	return r.startLog(alignToSector(highest + salvageGap))
+	// The index needs the new segment in its list, because the last one counts as unbounded.
+	end := alignToSector(highest + salvageGap)
+	s.manifest.segments = append(slices.Clone(s.salvaged), segment{base: end, end: end})
+	if err := s.openRuns(); err != nil {
+		return err
+	}
+	var locator *damageLocator
+	if canLocateDamage {
+		locator = s.findMissingRecords()
+	}
+	if err := s.rebuildIndex(); err != nil {
+		return err
+	}
+	if locator != nil {
+		s.damage = locator.describeDamage()
+	}
+	s.manifest.segments = s.salvaged
+	return s.startLog(end)
 }
 
 // listSalvageableCommits returns the commits of any journal that belong to one of the known segments.
@@ -90,8 +122,8 @@ func (s *salvager) salvageJournal(known []segment) error {
 		return err
 	}
 	var start Position
-	if len(s.manifest.segments) > 0 {
-		last := s.manifest.getActiveSegment()
+	if len(s.salvaged) > 0 {
+		last := s.salvaged[len(s.salvaged)-1]
 		start = max(last.end, last.base+1)
 	}
 	commits = selectCommits(commits, start)
@@ -113,35 +145,51 @@ func (s *salvager) salvageJournal(known []segment) error {
 	if err != nil {
 		return err
 	}
-	return s.salvageSegment(created)
+	return s.addSegments([]segment{created})
 }
 
-// salvageSegment adds found to the manifest if it has a valid record. A segment with unreadable
-// sectors is added in any case, so that its file is not deleted.
-func (s *salvager) salvageSegment(found segment) error {
-	content, _, err := s.directory.openDurableContent(found.getName())
+// addSegments appends those of candidates that remain to s.salvaged.
+func (s *salvager) addSegments(candidates []segment) error {
+	err := runConcurrently(len(candidates), maxOpenWorkerCount, func(index int) error { return s.salvageSegment(&candidates[index]) })
+	s.salvaged = append(s.salvaged, slices.DeleteFunc(candidates, func(found segment) bool { return found.file == nil })...)
+	s.manifest.segments = s.salvaged // so that Open closes them after an error
+	return err
+}
+
+// findPrevious returns the previous manifest's description of found.
+func (s *salvager) findPrevious(found segment) (listed segment, isListed bool) {
+	if segments := s.previous.segments; len(segments) > 0 {
+		listed = segments[segments.findIndex(found.base)]
+		isListed = listed.base == found.base && listed.salt == found.salt
+	}
+	return listed, isListed
+}
+
+// salvageSegment opens found if it has a valid record. It opens a segment with unreadable sectors in any case, so that
+// its file is not deleted. It does not read one that the previous runs cover, and that is not known to be damaged.
+func (s *salvager) salvageSegment(found *segment) (err error) {
+	name := found.getName()
+	if listed, isListed := s.findPrevious(*found); isListed && listed.end <= min(found.end, s.previous.checkpoint) &&
+		listed.base != s.previous.getActiveSegment().base && !s.files.isDamaged(name) {
+		found.end, found.holes = listed.end, listed.holes
+		return s.directory.openSegment(found)
+	}
+	content, _, err := s.directory.openDurableContent(name)
 	if err != nil {
 		return err
 	}
 	defer content.Close()
 	source := newSalvageFile(content)
-	found.file = source
-	if err := s.indexValidRecords(&found); err != nil || !isWritten(found) && len(source.unreadableOffsets) == 0 {
+	if err := found.findValidRecords(source); err != nil || !isWritten(*found) && len(source.unreadableOffsets) == 0 {
 		return err
 	}
-	found.file, _, err = s.directory.openFile(found.getName(), 0)
-	if err != nil {
-		return err
-	}
-	s.manifest.segments = append(s.manifest.segments, found)
-	return nil
+	return s.directory.openSegment(found)
 }
 
-// indexValidRecords adds every record of target that verifies to the index, and sets the holes
-// and the end of target.
-func (s *salvager) indexValidRecords(target *segment) error {
-	reader := newSegmentReader(*target, target.base)
-	target.end = target.base
+// findValidRecords sets the segment's holes, and lowers its end to that of the last record in content that verifies.
+func (s *segment) findValidRecords(content File) error {
+	reader := newSegmentReader(segment{base: s.base, end: s.end, salt: s.salt, file: content}, s.base)
+	s.end = s.base
 	for {
 		next, skipped, err := reader.readNextValid()
 		if errors.Is(err, io.EOF) {
@@ -151,20 +199,8 @@ func (s *salvager) indexValidRecords(target *segment) error {
 			return err
 		}
 		if skipped != (hole{}) {
-			target.holes = append(target.holes, skipped)
+			s.holes = append(s.holes, skipped)
 		}
-		target.end = next.getEnd()
-		s.sorter.entries = append(s.sorter.entries, next.entry)
-		if uint64(len(s.sorter.entries)) >= s.limits.maxFlushEntryCount {
-			if err := s.flushEntries(); err != nil {
-				return err
-			}
-		}
+		s.end = next.getEnd()
 	}
-}
-
-func (s *salvager) flushEntries() error {
-	created, err := s.directory.writeRun(s.sorter.drainEntries)
-	s.manifest.runs = append(s.manifest.runs, created...)
-	return err
 }

@@ -74,6 +74,7 @@ func (s *Store) ReadRecords(positions []Position, visit func(key Key, value []by
 	reader := acquireReader()
 	defer releaseReader(reader)
 	var current *manifest
+	unprefetched := positions
 	for len(positions) > 0 {
 		position := positions[0]
 		if position >= durable {
@@ -82,7 +83,11 @@ func (s *Store) ReadRecords(positions []Position, visit func(key Key, value []by
 		reader.position = position
 		if !reader.isBuffered(headerSize) {
 			current = s.manifest.Load()
-			reader.reset(current.findSegment(position, durable), position, computeReadSize(positions))
+			count, size := planRead(positions)
+			if len(unprefetched) >= len(positions) && count < len(positions) {
+				unprefetched = current.prefetchReads(positions, durable)
+			}
+			reader.reset(current.findSegment(position, durable), position, size)
 		}
 		if position >= reader.segment.base {
 			stored, err := reader.readRecord()
@@ -100,22 +105,37 @@ func (s *Store) ReadRecords(positions []Position, visit func(key Key, value []by
 	return nil
 }
 
-// computeReadSize returns the size of one read that covers positions[0] and its close successors.
-func computeReadSize(positions []Position) int {
-	last := positions[0]
-	for _, position := range positions[1:] {
-		if position-last > maxCoalescedGap || position-positions[0] > sequentialReadSize-recordSizeEstimate {
+// planRead returns the size of one read that covers positions[0] and its close successors, and their count.
+func planRead(positions []Position) (count, size int) {
+	for count = 1; count < len(positions); count++ {
+		if position := positions[count]; position-positions[count-1] > maxCoalescedGap || position-positions[0] > sequentialReadSize-recordSizeEstimate {
 			break
 		}
-		last = position
 	}
-	return int(last-positions[0]) + recordSizeEstimate
+	return count, int(positions[count-1]-positions[0]) + recordSizeEstimate
+}
+
+// prefetchReads starts the short reads among the first prefetchedReadCount for positions, so that the
+// device serves them concurrently. It returns the positions of the later reads.
+func (m *manifest) prefetchReads(positions []Position, durable Position) []Position {
+	for range prefetchedReadCount {
+		if len(positions) == 0 {
+			break
+		}
+		count, size := planRead(positions)
+		start, source := positions[0], m.findSegment(positions[0], durable)
+		if size <= maxPrefetchedReadSize && source.base <= start && start < source.end {
+			source.file.Prefetch(int64(start-source.base), int64(min(Position(size), source.end-start)))
+		}
+		positions = positions[count:]
+	}
+	return positions
 }
 
 // diagnoseReadError tells corruption from a wrong position argument, which must not cause a
 // salvage, by reading the segment from its start.
 func (s *Store) diagnoseReadError(reader *segmentReader, err error) error {
-	if !errors.Is(err, ErrCorrupt) || s.corrupt.Load() {
+	if _, isKnown := s.damagedNames.Load(reader.segment.getName()); isKnown || !errors.Is(err, ErrCorrupt) {
 		return err
 	}
 	if err := newSegmentReader(reader.segment, 0).visitRecords(func(record) error { return nil }); err != nil {

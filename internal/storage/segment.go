@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sort"
 )
 
@@ -31,6 +32,35 @@ func parseSegmentName(name string) (parsed segment, valid bool) {
 	_, err := fmt.Sscanf(name, segmentNameFormat, &parsed.base, &parsed.salt)
 	parsed.end = parsed.base
 	return parsed, err == nil && parsed.getName() == name && parsed.base < maxPosition/2
+}
+
+// segmentList is ascending, and has at least one segment.
+type segmentList []segment
+
+// findIndex selects the first segment that ends after position, or else the last one.
+func (l segmentList) findIndex(position Position) int {
+	return sort.Search(len(l)-1, func(i int) bool { return l[i].end > position })
+}
+
+// selectRange returns the segments that may have records from start to end.
+func (l segmentList) selectRange(start, end Position) []segment {
+	rest := l[l.findIndex(start):]
+	return rest[:sort.Search(len(rest), func(i int) bool { return rest[i].base >= end })]
+}
+
+// measureRange returns the bytes that the segments have from start to end.
+func (l segmentList) measureRange(start, end Position) (size Position) {
+	for _, source := range l.selectRange(start, end) {
+		size += max(min(source.end, end), start) - max(source.base, start)
+	}
+	return size
+}
+
+// hasRecord reports whether the record that was written at position is still there. The last segment counts as unbounded.
+func (l segmentList) hasRecord(position Position) bool {
+	source := &l[l.findIndex(position)]
+	return position >= source.base &&
+		!slices.ContainsFunc(source.holes, func(skipped hole) bool { return skipped.start <= position && position < skipped.end })
 }
 
 // segmentReader reads and verifies the records of a segment, from position up to segment.end.
@@ -68,6 +98,9 @@ func (r *segmentReader) peekBytes(length int) ([]byte, error) {
 		var err error
 		r.bufferStart = r.position
 		r.buffer, err = r.mode.read(r.segment.file, resizeBuffer(r.buffer, int(size)), int64(r.position-r.segment.base))
+		if errors.Is(err, ErrCorrupt) {
+			err = attributeDamage(r.segment.getName(), err)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -99,7 +132,8 @@ func (r *segmentReader) probeRecord() (result record, valid bool, err error) {
 func (r *segmentReader) readRecord() (record, error) {
 	result, valid, err := r.probeRecord()
 	if err == nil && !valid {
-		err = newCorruptionError("no valid record at offset %d of %s", r.position-r.segment.base, r.segment.getName())
+		name := r.segment.getName()
+		err = attributeDamage(name, newCorruptionError("no valid record at offset %d of %s", r.position-r.segment.base, name))
 	}
 	return result, err
 }

@@ -56,10 +56,13 @@ func TestOversizedValuePanics(t *testing.T) {
 	store.Put(Key{}, 0, make([]byte, MaxValueSize+1))
 }
 
-// mediumLimits lets runs reach several partitions.
+// mediumLimits lets runs reach several sections.
 var mediumLimits = limits{
 	scrubInterval:          time.Millisecond,
 	segmentSize:            256 << 10,
+	partitionSize:          1 << 20,
+	groupSize:              3 << 20,
+	maxOpenFileCount:       16,
 	monitorInterval:        time.Millisecond,
 	journalStepSize:        16 << 10,
 	initialJournalSize:     64 << 10,

@@ -35,6 +35,9 @@ const (
 type Stats struct {
 	DiskBytes     uint64 // Size of the durable log and the index.
 	FreeDiskBytes uint64 // Space left for the data directory; 0 if it cannot be read.
-	SyncCount     uint64 // Commits, each of which is one sync of the journal.
-	BytesWritten  uint64 // Bytes written to the journal, the log and the index.
+	SegmentBytes  uint64 // Size of the largest segment, or of the next one. A prune may need as much free space.
+	// UnconvertedBytes is the part of the log that has only an index of an earlier format.
+	UnconvertedBytes uint64
+	SyncCount        uint64 // Commits, each of which is one sync of the journal.
+	BytesWritten     uint64 // Bytes written to the journal, the log and the index.
 }

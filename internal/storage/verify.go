@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/pacing"
 )
@@ -65,11 +66,12 @@ func (c *scrubber) scrubNextFile() error {
 
 // scrubFile verifies the device's copy of a file of current, which the page cache could hide.
 func (s *Store) scrubFile(current *manifest, name string) error {
-	file, err := s.directory.openUncached(name)
+	uncached, err := s.directory.openUncached(name)
 	if err != nil {
 		return err
 	}
-	defer file.Close()
+	defer uncached.Close()
+	file := &throttledFile{File: uncached, store: s, name: name, start: time.Now()}
 	for _, listed := range current.segments {
 		if listed.getName() == name {
 			listed.file = file
@@ -78,12 +80,29 @@ func (s *Store) scrubFile(current *manifest, name string) error {
 	}
 	for _, listed := range current.runs {
 		if listed.getName() == name {
-			uncached := *listed
-			uncached.file = file
-			return verifyRun(&uncached, s.options.Pacing.StartJob())
+			return verifyRun(&run{runInfo: listed.runInfo, file: file}, s.options.Pacing.StartJob())
 		}
 	}
 	return nil
+}
+
+// throttledFile limits sequential reads to scrubBytesPerSecond, so that commits do not queue behind a burst of them.
+type throttledFile struct {
+	File
+	store *Store
+	name  string
+	start time.Time
+}
+
+func (f *throttledFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if err := f.store.sleepUntil(f.start.Add(time.Duration(float64(offset) / scrubBytesPerSecond * float64(time.Second)))); err != nil {
+		return 0, err
+	}
+	// A descriptor keeps the space of a file that pruning has deleted.
+	if err := f.store.directory.checkFile(f.File, f.name, 0); err != nil {
+		return 0, err
+	}
+	return f.File.ReadAt(buffer, offset)
 }
 
 // scrubJournal checks that the journal has all durable records that the active segment lacks.
@@ -108,16 +127,18 @@ func verifySegment(listed segment, job *pacing.Pacer) error {
 }
 
 func verifyRun(listed *run, job *pacing.Pacer) error {
-	for partition := range listed.getPartitionCount() {
+	for section := range listed.getSectionCount() {
 		job.PauseIfDue()
-		if err := listed.verifyPartition(listed.getLayout(partition)); err != nil {
+		if err := listed.verifySection(listed.getLayout(section)); err != nil {
 			return err
 		}
 	}
-	return nil
+	offset, size := listed.locateFooter()
+	_, err := listed.readBlock(readBlocking, make([]byte, size), offset)
+	return err
 }
 
-func (r *run) verifyPartition(layout partitionLayout) error {
+func (r *run) verifySection(layout sectionLayout) error {
 	data := make([]byte, layout.end-layout.start)
 	err := r.readBytes(readBlocking, data, layout.start)
 	for offset := layout.start; err == nil && offset < layout.end; {

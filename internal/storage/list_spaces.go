@@ -1,0 +1,81 @@
+package storage
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+)
+
+// SpaceSummary describes the records of a key space. It may include superseded records, and those of a pruned prefix of the rounds.
+type SpaceSummary struct {
+	Space        uint32
+	HighestRound uint64
+	Times        Times
+}
+
+// spaceSummaries is a set of summaries, by space.
+type spaceSummaries map[uint32]SpaceSummary
+
+func (s spaceSummaries) add(added SpaceSummary) {
+	known := s[added.Space]
+	s[added.Space] = SpaceSummary{added.Space, max(known.HighestRound, added.HighestRound), known.Times.Join(added.Times)}
+}
+
+// tailSummary has the spaces of the log from a checkpoint, start, up to end, so that ListSpaces reads each record once.
+type tailSummary struct {
+	mutex      sync.Mutex
+	start, end Position
+	spaces     spaceSummaries // nil if invalid.
+}
+
+// ListSpaces returns, in ascending order, the spaces from first through last that have unpruned keys, in a state that
+// includes every durable Put. It reads only the log that no run covers. Times are unknown for a log that is not converted yet.
+func (s *Store) ListSpaces(first, last uint32) ([]SpaceSummary, error) {
+	s.tail.mutex.Lock()
+	defer s.tail.mutex.Unlock()
+	current, err := s.extendTailSummary()
+	if err != nil {
+		return nil, err
+	}
+	joined, pruned := spaceSummaries{}, s.getPruned()
+	for space, summary := range s.tail.spaces {
+		if first <= space && space <= last {
+			joined.add(summary)
+		}
+	}
+	for _, source := range current.runs {
+		for index := source.spaces.findRow(first); index < len(source.spaces) && source.spaces[index].space <= last; index++ {
+			row := &source.spaces[index]
+			joined.add(SpaceSummary{row.space, row.highest, row.times})
+		}
+	}
+	maps.DeleteFunc(joined, func(space uint32, summary SpaceSummary) bool {
+		return pruned.Contains(Key{Space: space, Round: summary.HighestRound})
+	})
+	return slices.SortedFunc(maps.Values(joined), func(a, b SpaceSummary) int { return cmp.Compare(a.Space, b.Space) }), nil
+}
+
+// extendTailSummary returns a manifest whose runs, together with s.tail, cover the durable log. It requires s.tail.mutex.
+func (s *Store) extendTailSummary() (*manifest, error) {
+	for tail, step := &s.tail, s.startJob(); ; {
+		durable, current := s.getDurable(), s.manifest.Load()
+		if s.GetRelocationEnd() > durable {
+			continue // The runs may lack a record that is now after durable.
+		}
+		if tail.spaces == nil || tail.start != current.checkpoint {
+			tail.start, tail.end, tail.spaces = current.checkpoint, current.checkpoint, spaceSummaries{}
+		}
+		err := current.visitLog(tail.end, durable, func(next record) error {
+			tail.spaces.add(SpaceSummary{next.space, next.round, s.options.GetTimes(next.getKey(), next.value)})
+			return step()
+		})
+		if err == nil {
+			tail.end = max(tail.end, durable)
+			return current, nil
+		}
+		if tail.spaces = nil; s.manifest.Load() == current {
+			return nil, s.recordCorruption(err)
+		}
+	}
+}

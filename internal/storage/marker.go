@@ -1,0 +1,90 @@
+package storage
+
+import (
+	"errors"
+	"strings"
+)
+
+const (
+	// allFiles takes the place of a file's name if the damage may be anywhere.
+	allFiles = ""
+	// corruptionMarkerName is the marker of allFiles, and the extension of all other markers.
+	corruptionMarkerName = "CORRUPT"
+)
+
+// damageError is an ErrCorrupt in a known file.
+type damageError struct {
+	error
+	fileName string
+}
+
+func (e damageError) Unwrap() error { return e.error }
+
+// attributeDamage attaches fileName to err, which is ErrCorrupt.
+func attributeDamage(fileName string, err error) error { return damageError{err, fileName} }
+
+// getDamagedName returns the segment or run that has caused err, or else allFiles.
+func getDamagedName(err error) string {
+	if damage, isAttributed := errors.AsType[damageError](err); isAttributed && isLogOrIndexName(damage.fileName) {
+		return damage.fileName
+	}
+	return allFiles
+}
+
+func isLogOrIndexName(name string) bool {
+	_, isSegment := parseSegmentName(name)
+	_, isRun := parseSaltedName(name, runNameFormat)
+	return isSegment || isRun
+}
+
+func getMarkerName(fileName string) string {
+	return strings.TrimPrefix(fileName+"."+corruptionMarkerName, ".")
+}
+
+// parseMarkerName is the inverse of getMarkerName.
+func parseMarkerName(name string) (fileName string, valid bool) {
+	if name == corruptionMarkerName {
+		return allFiles, true
+	}
+	fileName, hasExtension := strings.CutSuffix(name, "."+corruptionMarkerName)
+	return fileName, hasExtension && isLogOrIndexName(fileName)
+}
+
+// isDamaged reports whether a marker covers fileName.
+func (l *listing) isDamaged(fileName string) bool { return l.damaged[fileName] || l.damaged[allFiles] }
+
+// createCorruptionMarker makes the next Open salvage fileName. A marker is empty, so a crash cannot tear it.
+func (d *storeDirectory) createCorruptionMarker(fileName string) error {
+	file, err := d.createDurableFile(getMarkerName(fileName))
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+func (r *recovery) markDamaged(fileName string) error {
+	r.files.damaged[fileName] = true
+	return r.directory.createCorruptionMarker(fileName)
+}
+
+// recordCorruption makes the next Open salvage if err is ErrCorrupt. It returns err.
+func (s *Store) recordCorruption(err error) error {
+	if !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	fileName := getDamagedName(err)
+	if _, isKnown := s.damagedNames.LoadOrStore(fileName, true); isKnown {
+		return err
+	}
+	return errors.Join(err, s.markCorrupt(fileName))
+}
+
+// markCorrupt creates the marker of fileName, unless the path leads to another store by now.
+func (s *Store) markCorrupt(fileName string) error {
+	s.manifestMutex.Lock()
+	defer s.manifestMutex.Unlock()
+	if err := s.directory.checkManifest(); errors.Is(err, ErrFileChanged) {
+		return err
+	}
+	return s.directory.createCorruptionMarker(fileName)
+}

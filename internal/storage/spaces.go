@@ -1,0 +1,98 @@
+package storage
+
+import (
+	"math"
+	"sort"
+)
+
+const (
+	legacySpaceRowSize = keySize + 16
+	spaceRowSize       = legacySpaceRowSize + 32
+)
+
+// Times bounds the times in some records. Their unit is the caller's, and none is 0. The zero value stands for no times.
+type Times struct {
+	// Earliest and Latest are those of the events that the records state.
+	Earliest, Latest uint64
+	// LatestUse is at least Latest.
+	LatestUse uint64
+}
+
+// UnknownTimes stands for records that the caller must read. Joined with any Times, it stays unknown.
+var UnknownTimes = Times{Latest: math.MaxUint64, LatestUse: math.MaxUint64}
+
+// IsUnknown reports whether t includes UnknownTimes.
+func (t Times) IsUnknown() bool { return t.Latest == math.MaxUint64 }
+
+// Join returns the bounds of the records of both.
+func (t Times) Join(other Times) Times {
+	// The subtraction makes 0 the highest value.
+	return Times{min(t.Earliest-1, other.Earliest-1) + 1, max(t.Latest, other.Latest), max(t.LatestUse, other.LatestUse)}
+}
+
+// spaceTimes has the Times of some records, by space.
+type spaceTimes map[uint32]Times
+
+func (t spaceTimes) add(space uint32, added Times) { t[space] = t[space].Join(added) }
+
+// spaceRow summarizes the entries of one space in a run.
+type spaceRow struct {
+	space  uint32
+	lowest uint64
+	frontier
+	// endRank is the number of the run's entries through this space. It is 0 in a legacy run.
+	endRank int
+	// times include those of the records that the run has superseded or dropped.
+	times Times
+}
+
+func (r *spaceRow) coversRound(round uint64) bool { return r.lowest <= round && r.mayContain(round) }
+
+func (r *spaceRow) isPruned(pruned KeySet) bool {
+	return pruned.Contains(Key{Space: r.space, Round: r.highest})
+}
+
+// spaceTable is an immutable list of rows, ascending by space.
+type spaceTable []spaceRow
+
+// findRow returns the index of the first row whose space is at least space, or else the length.
+func (t spaceTable) findRow(space uint32) int {
+	return sort.Search(len(t), func(i int) bool { return t[i].space >= space })
+}
+
+// getRanks returns the number of entries before the row with index, and through it.
+func (t spaceTable) getRanks(index int) (first, end int) {
+	if index > 0 {
+		first = t[index-1].endRank
+	}
+	return first, t[index].endRank
+}
+
+func getSpaceRowSize(isLegacy bool) int {
+	if isLegacy {
+		return legacySpaceRowSize
+	}
+	return spaceRowSize
+}
+
+func appendSpaceTable(buffer []byte, table spaceTable) []byte {
+	for _, row := range table {
+		buffer = appendFields(littleEndian.AppendUint32(buffer, row.space),
+			row.lowest, row.highest, row.present, uint64(row.endRank), row.times.Earliest, row.times.Latest, row.times.LatestUse)
+	}
+	return buffer
+}
+
+func decodeSpaceTable(data []byte, isLegacy bool) spaceTable {
+	rowSize := getSpaceRowSize(isLegacy)
+	table := make(spaceTable, len(data)/rowSize)
+	for i := range table {
+		encoded := data[i*rowSize:][:rowSize]
+		getField := func(index int) uint64 { return littleEndian.Uint64(encoded[4+8*index:]) }
+		table[i] = spaceRow{space: littleEndian.Uint32(encoded), lowest: getField(0), frontier: frontier{getField(1), getField(2)}, times: UnknownTimes}
+		if !isLegacy {
+			table[i].endRank, table[i].times = int(getField(3)), Times{getField(4), getField(5), getField(6)}
+		}
+	}
+	return table
+}
