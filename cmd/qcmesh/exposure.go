@@ -43,10 +43,7 @@ func newExposureCommand(global *globalOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		incompleteStatus := exitHold
-		if exposure.IsCompleteForRetainedEpochs() {
-			incompleteStatus = exitReconcile
-		}
+		incompleteStatus := selectIncompleteStatus(&exposure.Completeness)
 		if !*isCSV {
 			return global.printAnswer(!exposure.Incomplete, incompleteStatus, exposure, func(w io.Writer) { printExposure(w, exposure, query) })
 		}
@@ -76,23 +73,39 @@ func printExposureSummary(w io.Writer, exposure *admin.Exposure, query admin.Exp
 		subject += " and lost their quorum"
 	}
 	fmt.Fprintf(w, "%d possibly accepted releases carry %s.\n", len(exposure.Releases), subject)
-	if exposure.RolledBack {
+	printCompleteness(w, &exposure.Completeness, len(exposure.IncompleteEpochs))
+}
+
+// selectIncompleteStatus returns the exit status for an incomplete list.
+func selectIncompleteStatus(c *admin.Completeness) int {
+	if c.IsCompleteForRetainedEpochs() {
+		return exitReconcile
+	}
+	return exitHold
+}
+
+// printCompleteness gives the reasons for which a list is incomplete, with up to maxEpochCount of the epochs.
+func printCompleteness(w io.Writer, c *admin.Completeness, maxEpochCount int) {
+	if c.RolledBack {
 		fmt.Fprintln(w, "The list is incomplete: the mesh was rolled back.")
 	}
-	if exposure.JournalError != "" {
-		fmt.Fprintf(w, "The list may be incomplete: the journal cannot be checked for a rollback: %s\n", exposure.JournalError)
+	if c.JournalError != "" {
+		fmt.Fprintf(w, "The list may be incomplete: the journal cannot be checked for a rollback: %s\n", c.JournalError)
 	}
-	if exposure.MayLackEpochs {
+	if c.MayLackEpochs {
 		fmt.Fprintln(w, "The list may be incomplete: a rollback before a restore of group 0 may have erased whole epochs.")
 	}
-	for _, group := range exposure.IncompleteGroups {
+	for _, group := range c.IncompleteGroups {
 		fmt.Fprintf(w, "The list is incomplete: no majority of group %d answered.\n", group)
 	}
-	for _, epoch := range exposure.IncompleteEpochs {
+	for _, epoch := range c.IncompleteEpochs[:min(len(c.IncompleteEpochs), maxEpochCount)] {
 		fmt.Fprintf(w, "The list is incomplete: committee %q epoch %d was pruned or restored.\n", epoch.Committee, epoch.Epoch)
 	}
-	if exposure.Incomplete && exposure.IsCompleteForRetainedEpochs() {
-		fmt.Fprintf(w, "It lacks only those %d entirely pruned epochs; look for their releases in the retention exports.\n", exposure.PrunedEpochCount)
+	if omittedCount := len(c.IncompleteEpochs) - maxEpochCount; omittedCount > 0 {
+		fmt.Fprintf(w, "So were %d more epochs.\n", omittedCount)
+	}
+	if c.Incomplete && c.IsCompleteForRetainedEpochs() {
+		fmt.Fprintf(w, "It lacks only those %d entirely pruned epochs; look for their releases in the retention exports.\n", c.PrunedEpochCount)
 	}
 }
 

@@ -82,6 +82,7 @@ func newRootCommand() *cobra.Command {
 		newSignerCommand(global),
 		newLineageCommand(global),
 		newEvidenceCommand(global),
+		newAcceptancesCommand(global),
 		newTopologyCommand(global),
 		newIdentityCommand(global),
 		newAuthorityCommand(global),

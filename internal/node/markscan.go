@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -24,27 +22,10 @@ import (
 // markScan is what a search of the log needs; it runs off the event loop.
 type markScan struct {
 	node  topology.NodeID
-	store host.Store
+	store *storage.Store
 	end   wire.Cursor
 	now   time.Time
 	markSelector
-}
-
-func formatMarkPageToken(next wire.Cursor) string {
-	return fmt.Sprintf("%d-%x", next.Position, uint64(next.Boot))
-}
-
-func parseMarkPageToken(token string) (wire.Cursor, error) {
-	positionText, bootText, hasBoot := strings.Cut(token, "-")
-	position, err := parsePageToken(positionText)
-	if err != nil || !hasBoot {
-		return wire.Cursor{}, err
-	}
-	boot, err := strconv.ParseUint(bootText, 16, 64)
-	if err != nil || positionText == "" {
-		return wire.Cursor{}, newArgumentError(fmt.Errorf("pageToken %.40q is not a nextPageToken", token))
-	}
-	return wire.Cursor{Boot: wire.BootID(boot), Position: storage.Position(position)}, nil
 }
 
 func (s *server) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksRequest) (*qcmeshv1.ScanMarksResponse, error) {
@@ -63,7 +44,7 @@ func (s *server) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksReque
 		}
 		v.RunWhenDurable(func() { // Marks from before a seal may not be durable yet.
 			end := wire.Cursor{Boot: v.Recovery.GetStatus().Boot, Position: v.GetDurableEnd()}
-			done(&markScan{v.ID, v.Store, end, v.Replica.GetAgeReferenceTime(), newSelector(v.Registry)}, nil)
+			done(&markScan{v.ID, s.loop.GetStore(), end, v.Replica.GetAgeReferenceTime(), newSelector(v.Registry)}, nil)
 		})
 	})
 	if err != nil {
@@ -79,33 +60,109 @@ func (s *server) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksReque
 		page.EpochSummaries = append(page.EpochSummaries, step.EpochSummaries...)
 		page.NextPageToken, page.ResumeToken = step.NextPageToken, step.ResumeToken
 		job.PauseIfDue()
-		next, err := parseMarkPageToken(step.NextPageToken)
 		// A step that makes no progress has reached scan.end, which only the next page renews.
-		if step.NextPageToken == "" || next == start || len(page.Marks)+len(page.EpochMarks) >= maxPageMarks || time.Now().After(deadline) || ctx.Err() != nil {
-			return page, err
+		if step.NextPageToken == "" || step.NextPageToken == formatMarkPageToken(start) ||
+			len(page.Marks)+len(page.EpochMarks)+len(page.EpochSummaries) >= maxPageMarks || time.Now().After(deadline) || ctx.Err() != nil {
+			return page, nil
 		}
-		start = next
+		if start, err = parseMarkPageToken(step.NextPageToken); err != nil {
+			return nil, err
+		}
 	}
 }
 
-// readPage returns the marks in up to limit records from start. A position is valid within one
-// boot only, because the node may restart on another disk. A cursor from another boot therefore
-// restarts the scan at position 0.
-func (m *markScan) readPage(start wire.Cursor, limit int) (*qcmeshv1.ScanMarksResponse, error) {
-	var from storage.Position
-	if start.Boot == m.end.Boot {
-		from = min(start.Position, m.end.Position)
+// readPage returns the marks in up to limit records from start, or the summaries of the next epochs.
+// A cursor from another boot restarts the scan.
+func (m *markScan) readPage(start markCursor, limit int) (*qcmeshv1.ScanMarksResponse, error) {
+	summarizer, isSummary := m.markSelector.(summarySelector)
+	if start.boot != m.end.Boot {
+		// Until the conversion ends, nearly all epochs are undated, and one pass over the log reads them all.
+		start = markCursor{boot: m.end.Boot, listing: epochListing{isActive: isSummary && !m.store.IsConverting(), start: m.end.Position}}
 	}
-	summaries, next, err := host.ScanRecords(m.store, nil, from, m.end.Position, limit)
+	if start.Position > m.end.Position {
+		start.ScanCursor = storage.ScanCursor{Position: m.end.Position}
+	}
+	selection, isListing := storage.Selection{HasSpace: m.selectsEpoch, MinTime: m.getMinUnixMilli()}, isSummary && start.listing.isActive
+	if undatedIDs := start.listing.undatedIDs; isListing && len(undatedIDs) == 0 {
+		return m.listEpochs(summarizer, start)
+	} else if isListing {
+		selection.HasSpace = func(id uint32) bool { return slices.Contains(undatedIDs, id) && m.selectsEpoch(id) }
+	}
+	summaries, next, err := m.store.ScanSelected(selection, start.ScanCursor, m.end.Position, limit)
 	if err != nil {
 		return nil, err
 	}
+	page, err := m.readMarks(summaries)
+	if err == nil && isSummary {
+		err = m.raiseLatestUses(page.EpochSummaries)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// A prune may have moved records beyond m.end before the reads above reached them.
+	isFinished := next.Position >= max(m.end.Position, m.store.GetRelocationEnd())
+	if start.ScanCursor = next; isFinished && isListing {
+		start.ScanCursor, start.listing.undatedIDs, isFinished = storage.ScanCursor{}, nil, false
+	}
+	if page.ResumeToken = formatMarkPageToken(start); !isFinished {
+		page.NextPageToken = page.ResumeToken
+	}
+	return page, nil
+}
+
+// listEpochs returns the summaries of the next epochs from the index, and leaves those that it cannot date to the next steps.
+func (m *markScan) listEpochs(selector summarySelector, cursor markCursor) (*qcmeshv1.ScanMarksResponse, error) {
+	page, listing := new(qcmeshv1.ScanMarksResponse), &cursor.listing
+	if listing.nextID >= selector.epochCount {
+		page.ResumeToken = formatMarkPageToken(markCursor{boot: cursor.boot, ScanCursor: storage.ScanCursor{Position: listing.start}})
+		return page, nil
+	}
+	lastID := min(listing.nextID+maxPageMarks, selector.epochCount) - 1
+	spaces, err := m.store.ListSpaces(listing.nextID, lastID)
+	if err != nil {
+		return nil, err
+	}
+	listing.nextID = lastID + 1
+	for _, space := range spaces {
+		switch times := space.Times; {
+		case !selector.selectsEpoch(space.Space) || times == storage.Times{}:
+		case times.IsUnknown():
+			listing.undatedIDs = append(listing.undatedIDs, space.Space)
+		default:
+			page.EpochSummaries = append(page.EpochSummaries, &qcmeshv1.EpochSummary{
+				EpochId: space.Space, EarliestUnixTimeMs: int64(times.Earliest), LatestMarkUnixTimeMs: int64(times.Latest), LatestUnixTimeMs: int64(times.LatestUse),
+			})
+		}
+		if len(listing.undatedIDs) == maxUndatedEpochCount {
+			listing.nextID = space.Space + 1
+			break
+		}
+	}
+	page.ResumeToken = formatMarkPageToken(cursor)
+	page.NextPageToken = page.ResumeToken
+	return page, nil
+}
+
+// raiseLatestUses adds the uses that the index knows of. A scan may skip a superseded record, whose successor
+// can have the earlier time of another owner's clock.
+func (m *markScan) raiseLatestUses(summaries []*qcmeshv1.EpochSummary) error {
+	for _, summary := range summaries {
+		spaces, err := m.store.ListSpaces(summary.EpochId, summary.EpochId)
+		if err != nil {
+			return err
+		}
+		for _, space := range spaces {
+			summary.LatestUnixTimeMs = max(summary.LatestUnixTimeMs, int64(space.Times.LatestUse))
+		}
+	}
+	return nil
+}
+
+// readMarks returns what the selector takes from the records of summaries, without the marks that have since become void.
+func (m *markScan) readMarks(summaries []storage.Summary) (page *qcmeshv1.ScanMarksResponse, err error) {
 	var positions []storage.Position
 	voidMarks := make(map[storage.Key][]record.Mark)
 	for _, summary := range summaries {
-		if !m.selectsEpoch(summary.Key.Space) {
-			continue
-		}
 		positions = append(positions, summary.Position)
 		if voidMarks[summary.Key] == nil {
 			if voidMarks[summary.Key], err = m.readLaterVoidMarks(summary); err != nil {
@@ -113,7 +170,7 @@ func (m *markScan) readPage(start wire.Cursor, limit int) (*qcmeshv1.ScanMarksRe
 			}
 		}
 	}
-	page := new(qcmeshv1.ScanMarksResponse)
+	page = new(qcmeshv1.ScanMarksResponse)
 	var decodeErr error
 	err = m.store.ReadRecords(positions, func(key storage.Key, value []byte) {
 		var stored record.Record
@@ -123,11 +180,6 @@ func (m *markScan) readPage(start wire.Cursor, limit int) (*qcmeshv1.ScanMarksRe
 		})
 		m.addRecord(page, key, &stored)
 	})
-	page.ResumeToken = formatMarkPageToken(wire.Cursor{Boot: m.end.Boot, Position: next})
-	// A prune may have moved records beyond m.end before the reads above reached them.
-	if next < max(m.end.Position, m.store.GetRelocationEnd()) {
-		page.NextPageToken = page.ResumeToken
-	}
 	return page, errors.Join(err, decodeErr)
 }
 

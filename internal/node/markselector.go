@@ -15,6 +15,8 @@ import (
 // markSelector chooses the marks of a scan. It is used off the event loop.
 type markSelector interface {
 	selectsEpoch(id uint32) bool
+	// getMinUnixMilli returns a time before which no mark is selected.
+	getMinUnixMilli() uint64
 	// addRecord adds to page what the scan asks for from a record of a selected epoch.
 	addRecord(page *qcmeshv1.ScanMarksResponse, key storage.Key, stored *record.Record)
 }
@@ -44,6 +46,8 @@ type signerSelector struct {
 
 func (s signerSelector) selectsEpoch(id uint32) bool { return s.epochs[id] != nil }
 
+func (signerSelector) getMinUnixMilli() uint64 { return 0 }
+
 func (s signerSelector) addRecord(page *qcmeshv1.ScanMarksResponse, key storage.Key, stored *record.Record) {
 	for _, mark := range stored.Marks {
 		if epoch := s.epochs[key.Space]; mark.Members.Has(epoch.FindMember(&s.signer)) {
@@ -67,6 +71,8 @@ func (s rangeSelector) selectsEpoch(id uint32) bool {
 	return id < s.epochCount && index < len(ranges) && ranges[index].FirstId <= id
 }
 
+func (s rangeSelector) getMinUnixMilli() uint64 { return uint64(max(s.request.MinUnixTimeMs, 0)) }
+
 func (s rangeSelector) addRecord(page *qcmeshv1.ScanMarksResponse, key storage.Key, stored *record.Record) {
 	for _, mark := range stored.Marks {
 		if int64(mark.UnixMilli) < s.request.MinUnixTimeMs {
@@ -89,6 +95,8 @@ type summarySelector struct {
 	rangeSelector
 	summaries map[uint32]*qcmeshv1.EpochSummary // by epoch ID
 }
+
+func (summarySelector) getMinUnixMilli() uint64 { return 0 }
 
 func (s summarySelector) addRecord(page *qcmeshv1.ScanMarksResponse, key storage.Key, stored *record.Record) {
 	for _, mark := range stored.Marks {

@@ -98,6 +98,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"registry_log_entries", "Size of the registry log.", gauge, float64(status.Checkpoint.Size)},
 		{"disk_free_bytes", "Free space on the data directory's file system.", gauge, float64(status.FreeDiskBytes)},
 		{"disk_used_bytes", "Size of the data directory.", gauge, float64(status.UsedDiskBytes)},
+		{"disk_unconverted_bytes", "Size of the log whose index still has the format of an earlier release.", gauge, float64(c.server.loop.GetStats().UnconvertedBytes)},
 		{"disk_syncs_total", "Group commits.", counter, float64(status.Usage.SyncCount)},
 		{"votes_declined_total", "Optional requests for a vote that the node declined for lack of CPU time.", counter, float64(c.server.votes.declinedCount.Load())},
 		{"peer_messages_sent_total", "Messages sent to other nodes.", counter, float64(status.Usage.SentPeerMessageCount)},

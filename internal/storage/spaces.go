@@ -14,12 +14,12 @@ const (
 type Times struct {
 	// Earliest and Latest are those of the events that the records state.
 	Earliest, Latest uint64
-	// LatestUse is at least Latest.
+	// LatestUse also covers their later uses.
 	LatestUse uint64
 }
 
-// UnknownTimes stands for records that the caller must read. Joined with any Times, it stays unknown.
-var UnknownTimes = Times{Latest: math.MaxUint64, LatestUse: math.MaxUint64}
+// UnknownTimes stands for records that the caller must read for Earliest and Latest. Joined with any Times, it stays unknown.
+var UnknownTimes = Times{Latest: math.MaxUint64}
 
 // IsUnknown reports whether t includes UnknownTimes.
 func (t Times) IsUnknown() bool { return t.Latest == math.MaxUint64 }

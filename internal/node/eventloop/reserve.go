@@ -20,7 +20,7 @@ const (
 	// reserveFileName has no content. It occupies the space that a start and a prune need on a full disk.
 	reserveFileName = "RESERVE"
 	// The reserve has minReserveBytes for a start, and as much as the store up to one segment for a prune.
-	minReserveBytes, maxReserveBytes = 2 << 20, 66 << 20
+	minReserveBytes = 2 << 20
 	// reserveStepBytes is the unit in which the reserve grows.
 	reserveStepBytes     = 1 << 20
 	reserveCheckInterval = 2 * time.Second
@@ -99,7 +99,8 @@ func (l *Loop) resizeReserve(store *committingStore) {
 	if stat := new(unix.Stat_t); unix.Stat(path, stat) == nil {
 		size = min(stat.Size, stat.Blocks*unix.S_BLKSIZE) // A copy of the file may be sparse.
 	}
-	target := min(minReserveBytes+int64(store.GetStats().DiskBytes)/reserveStepBytes*reserveStepBytes, maxReserveBytes)
+	stats := store.GetStats()
+	target := minReserveBytes + int64(min(stats.DiskBytes, stats.SegmentBytes))/reserveStepBytes*reserveStepBytes
 	// As much must remain free, or the reserve would be taken back from the prune that needs it.
 	hasRoom := size >= target || freeBytes >= uint64(2*target-size)
 	if size > target {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/base/outputfile"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -69,6 +70,8 @@ type exporter struct {
 	directory string
 	request   *qcmeshv1.ScanMarksRequest
 	epochs    map[uint32]*registry.Epoch
+	// until, unless zero, omits the acceptances from that time on.
+	until time.Time
 
 	mutex        sync.Mutex
 	encoder      *json.Encoder
@@ -113,7 +116,7 @@ func (a *Admin) exportAcceptances(ctx context.Context, state *registry.State, di
 	e.request.IncludeSignatures = true
 	before := e.listLosses(state)
 	err = exportFormat.Write(e.result.Path, func(file io.Writer) error {
-		if err := e.exportGroups(ctx, groups, file); err != nil {
+		if err := e.exportGroups(ctx, groups, file, a.scanGroupWithRetries); err != nil {
 			return err
 		}
 		// An owner drops marks as soon as it learns of a prune, so only a later read of the registry shows them all.
@@ -160,7 +163,7 @@ func (e *exporter) listLosses(state *registry.State) map[uint32]recordLoss {
 	return losses
 }
 
-func (e *exporter) exportGroups(ctx context.Context, groups []topology.GroupID, file io.Writer) error {
+func (e *exporter) exportGroups(ctx context.Context, groups []topology.GroupID, file io.Writer, scanGroup func(context.Context, groupScan) (quorum.Slots, error)) error {
 	buffered := bufio.NewWriter(file)
 	e.encoder = json.NewEncoder(buffered)
 	exports, ctx := errgroup.WithContext(ctx)
@@ -169,7 +172,7 @@ func (e *exporter) exportGroups(ctx context.Context, groups []topology.GroupID, 
 		exports.Go(func() error {
 			marks := markSet{directory: e.directory}
 			defer marks.close()
-			if _, err := e.admin.scanGroupWithRetries(ctx, groupScan{group: group, request: e.request, visit: marks.addPage}); err != nil {
+			if _, err := scanGroup(ctx, groupScan{group: group, request: e.request, visit: marks.addPage}); err != nil {
 				return err
 			}
 			return marks.visitJoined(e.writeAcceptance)
@@ -185,6 +188,9 @@ func (e *exporter) writeAcceptance(mark *qcmeshv1.EpochMark) error {
 	epoch := e.epochs[mark.EpochId]
 	if epoch == nil {
 		return nil // The request's last range may cover other epochs.
+	}
+	if !e.until.IsZero() && mark.UnixTimeMs >= e.until.UnixMilli() {
+		return nil
 	}
 	acceptance := Acceptance{
 		EpochName: getEpochName(epoch), Round: mark.Round, HeadDigest: mark.HeadDigest,

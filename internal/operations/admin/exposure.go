@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -42,26 +41,8 @@ type Exposure struct {
 	Signer    string          `json:"signer,omitempty"`
 	PublicKey string          `json:"publicKey,omitempty"`
 	Signers   []ExposedSigner `json:"signers"`
-	// Incomplete reports that Releases may lack a release, for one of the reasons below.
-	Incomplete bool `json:"incomplete"`
-	// RolledBack reports that the journal or a reader's last run shows a rollback, and that no restore has followed it or brought back what the journal has.
-	RolledBack bool `json:"rolledBack,omitempty"`
-	// JournalError says why the journal could not be checked for a rollback.
-	JournalError string `json:"journalError,omitempty"`
-	// MayLackEpochs reports a restore of the registry group. Its rollback may have erased epochs of any signer.
-	MayLackEpochs bool `json:"mayLackEpochs,omitempty"`
-	// IncompleteGroups serve one of the signers, but no majority of their owners answered.
-	IncompleteGroups []topology.GroupID `json:"incompleteGroups,omitempty"`
-	// IncompleteEpochs include one of the signers, and were pruned or restored.
-	IncompleteEpochs []EpochName `json:"incompleteEpochs,omitempty"`
-	// PrunedEpochCount is the number of IncompleteEpochs that are entirely pruned, as by retention.
-	PrunedEpochCount int        `json:"prunedEpochCount,omitempty"`
-	Releases         []*Release `json:"releases"`
-}
-
-// IsCompleteForRetainedEpochs reports whether Releases lacks at most those of entirely pruned epochs.
-func (e *Exposure) IsCompleteForRetainedEpochs() bool {
-	return !e.RolledBack && e.JournalError == "" && !e.MayLackEpochs && len(e.IncompleteGroups) == 0 && len(e.IncompleteEpochs) == e.PrunedEpochCount
+	Completeness
+	Releases []*Release `json:"releases"`
 }
 
 // Release is a digest that may have been accepted for a decision key.
@@ -130,37 +111,9 @@ func (a *Admin) FetchExposure(ctx context.Context, query ExposureQuery) (*Exposu
 	scan := &exposureScan{reportProgress: a.ReportProgress, marks: map[markID]*qcmeshv1.EpochMark{}, lastProgress: time.Now()}
 	scan.selectEpochs(state, isSelected, lateRelatives)
 	exposure.IncompleteGroups = a.scanExposedGroups(ctx, state, scan)
-	// The journal is read before the log, or else a concurrent update would look like a rollback.
-	journal, journalErr := a.readJournalIndex()
-	seen, err := a.readSeenLog()
-	if err != nil {
+	if err := a.assessCompleteness(ctx, state, scan.names, len(isSelected) > 0, &exposure.Completeness); err != nil {
 		return nil, err
 	}
-	// An owner drops marks as soon as it learns of a prune, so only a later read of the registry shows them all.
-	if err := a.syncRegistry(ctx, state); err != nil {
-		return nil, err
-	}
-	if a.isReader {
-		exposure.RolledBack = !a.advanceSeenLog(seen, state)
-	} else {
-		if journalErr == nil {
-			journalErr = cmp.Or(a.checkRollbackRestored(journal, state), journal.checkReplayed(state))
-		}
-		if exposure.RolledBack = errors.Is(journalErr, ErrRolledBack); journalErr != nil && !exposure.RolledBack {
-			exposure.JournalError = journalErr.Error()
-		}
-	}
-	exposure.MayLackEpochs = state.MayLackEpochs() && len(isSelected) > 0
-	for _, name := range slices.SortedFunc(maps.Keys(scan.names), EpochName.compare) {
-		epoch := state.FindEpochByID(scan.names[name])
-		if epoch.IsRestored() || epoch.IsPruned(0) {
-			exposure.IncompleteEpochs = append(exposure.IncompleteEpochs, name)
-		}
-		if epoch.IsPruned(registry.AllRounds) {
-			exposure.PrunedEpochCount++
-		}
-	}
-	exposure.Incomplete = exposure.PrunedEpochCount > 0 || !exposure.IsCompleteForRetainedEpochs()
 	exposure.Releases = scan.listReleases(view, query.QuorumLostOnly)
 	return exposure, ctx.Err()
 }

@@ -50,10 +50,13 @@ func (l *Log) loadSalvageState() {
 
 func (l *Log) scanSalvagedStore() {
 	h, s, isSampled := l.host, &l.salvage, make(map[uint32]bool)
-	var page []storage.Summary
-	for position, end := storage.Position(0), h.GetDurableEnd(); position < end && h.Err() == nil; {
+	selection := storage.Selection{HasSpace: func(space uint32) bool {
+		return space == host.SpaceProofs || space == host.SpaceRegistryLog || space < host.FirstMetadataSpace && space >= h.Registry.EpochCount()
+	}}
+	for cursor, end := (storage.ScanCursor{}), h.GetDurableEnd(); cursor.Position < end && h.Err() == nil; {
+		var page []storage.Summary
 		var err error
-		if page, position, err = h.Store.ScanSummaries(page, position, end, salvageScanCount); err != nil {
+		if page, cursor, err = h.Store.ScanSelected(selection, cursor, end, salvageScanCount); err != nil {
 			h.Fail(fmt.Errorf("scan the salvaged store: %w", err))
 		}
 		for _, summary := range page {

@@ -267,6 +267,11 @@ func (s *store) ScanSummaries(buffer []storage.Summary, from, to storage.Positio
 	return summaries, to, nil
 }
 
+func (s *store) ScanSelected(selection storage.Selection, from storage.ScanCursor, to storage.Position, limit int) ([]storage.Summary, storage.ScanCursor, error) {
+	summaries, next, err := s.ScanSummaries(nil, from.Position, to, limit)
+	return slices.DeleteFunc(summaries, func(summary storage.Summary) bool { return !selection.HasSpace(summary.Key.Space) }), storage.ScanCursor{Position: next}, err
+}
+
 func (s *store) ReadRecords(positions []storage.Position, visit func(storage.Key, []byte)) error {
 	if s.isReadFailing {
 		return errInjected

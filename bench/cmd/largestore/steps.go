@@ -1,0 +1,240 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
+)
+
+// minStepDuration gives the p99 of a repeated command over 3,000 requests.
+const minStepDuration = 10 * time.Second
+
+// benchmark is the state that the steps share.
+type benchmark struct {
+	mesh
+	*generator
+	// targetDirectory receives the refilled store and the export.
+	targetDirectory string
+	// loadWriteRate is measuredNode's in the last baseline, in MB/s.
+	loadWriteRate float64
+	damaged       []decision
+	// initialRuns are the paths of all nodes' runs before their start at startedAt.
+	initialRuns []string
+	startedAt   time.Time
+}
+
+type step struct {
+	// prepare, if set, runs before the load. run returns the figures as text.
+	prepare       func(*benchmark, context.Context) error
+	run           func(*benchmark, context.Context) (string, error)
+	isWithoutLoad bool
+}
+
+var steps = map[string]step{
+	"disk":           {run: (*benchmark).measureDisk, isWithoutLoad: true},
+	"baseline":       {run: (*benchmark).measureBaseline},
+	"idle":           {run: (*benchmark).measureIdleNode, isWithoutLoad: true},
+	"exposure":       {run: (*benchmark).measureExposure},
+	"acceptances":    {run: (*benchmark).measureAcceptances},
+	"check":          {run: (*benchmark).measureRetentionCheck},
+	"prune":          {run: (*benchmark).measurePrune},
+	"export":         {run: (*benchmark).measureExport},
+	"convert":        {run: (*benchmark).measureConversion},
+	"steady":         {run: (*benchmark).measureSteadyLoad},
+	"damage":         {prepare: (*benchmark).damageMeasuredNode, run: (*benchmark).measureDamage},
+	"refill":         {run: (*benchmark).measureRefill},
+	"restart":        {run: (*benchmark).measureGroupRestart},
+	"refill-restart": {run: (*benchmark).measureRestartDuringRefill},
+	"audit":          {run: (*benchmark).auditMeasuredNode, isWithoutLoad: true},
+}
+
+// measureUsage returns the counters' increase during action, and the gauges after it.
+func (b *benchmark) measureUsage(action func() error) (usage, error) {
+	before, beforeErr := b.readUsage()
+	actionErr := action()
+	after, err := b.readUsage()
+	after.cpuSeconds -= before.cpuSeconds
+	after.readSize -= before.readSize
+	after.writtenSize -= before.writtenSize
+	return after, errors.Join(beforeErr, actionErr, err)
+}
+
+// measureDisk times a sequential write with one sync in targetDirectory.
+func (b *benchmark) measureDisk(context.Context) (string, error) {
+	const blockSize, blockCount = 4 << 20, 512
+	block := make([]byte, blockSize)
+	rand.Read(block)
+	path, start := filepath.Join(b.targetDirectory, "speed"), time.Now()
+	err := writeFile(path, block, blockCount)
+	return formatSpeed(blockSize*blockCount/megabyte, time.Since(start)), errors.Join(err, os.Remove(path))
+}
+
+func (b *benchmark) measureBaseline(ctx context.Context) (string, error) {
+	used, err := b.measureUsage(func() error { return sleepFor(ctx, minStepDuration) })
+	b.loadWriteRate = used.writtenSize / minStepDuration.Seconds()
+	return fmt.Sprintf("RSS %.0f MB, CPU %.0f%%", used.residentSize, 100*used.cpuSeconds/minStepDuration.Seconds()), err
+}
+
+// measureSteadyLoad lasts long enough for index flushes and a merge on every node.
+func (b *benchmark) measureSteadyLoad(ctx context.Context) (string, error) {
+	const duration = 150 * time.Second
+	used, err := b.measureUsage(func() error { return sleepFor(ctx, duration) })
+	return fmt.Sprintf("RSS %.0f MB, CPU %.0f%%", used.residentSize, 100*used.cpuSeconds/duration.Seconds()), err
+}
+
+// measureConversion requires a mesh of an earlier release. A conversion ends by deleting that release's runs.
+func (b *benchmark) measureConversion(ctx context.Context) (string, error) {
+	var err error
+	for _, path := range b.initialRuns {
+		if err == nil {
+			err = waitUntil(ctx, func() bool {
+				_, err := os.Stat(path)
+				return errors.Is(err, os.ErrNotExist)
+			})
+		}
+	}
+	return fmt.Sprintf("all converted %.1f s after the start", time.Since(b.startedAt).Seconds()), err
+}
+
+func (b *benchmark) measureIdleNode(ctx context.Context) (string, error) {
+	used, err := b.measureUsage(func() error { return sleepFor(ctx, minStepDuration) })
+	return fmt.Sprintf("RSS %.0f MB, %d descriptors, CPU %.1f%%", used.residentSize, used.descriptorCount, 100*used.cpuSeconds/minStepDuration.Seconds()), err
+}
+
+// repeatCommand runs a command with --json back to back, and decodes its output into result.
+// Only the first run starts with an empty page cache.
+func (b *benchmark) repeatCommand(ctx context.Context, result any, check func() error, arguments ...string) (string, error) {
+	var durations []float64
+	for deadline := time.Now().Add(minStepDuration); time.Now().Before(deadline); {
+		start := time.Now()
+		output, err := b.runCommand(ctx, append(arguments, "--json")...)
+		durations = append(durations, time.Since(start).Seconds())
+		if err != nil {
+			return "", err
+		}
+		if err := errors.Join(json.Unmarshal(output, result), check()); err != nil {
+			return "", err
+		}
+	}
+	return fmt.Sprintf("first %.2f s, median %.2f s", durations[0], slices.Sorted(slices.Values(durations))[len(durations)/2]), nil
+}
+
+func checkCount(name string, actual, expected int) error {
+	if actual != expected {
+		return fmt.Errorf("the number of %s is %d, expected %d", name, actual, expected)
+	}
+	return nil
+}
+
+// measureExposure must precede the prunes, which make an exposure incomplete.
+func (b *benchmark) measureExposure(ctx context.Context) (string, error) {
+	var result admin.Exposure
+	return b.repeatCommand(ctx, &result, func() error {
+		return checkCount("releases", len(result.Releases), b.history.dayCount*b.history.countRounds(exposedCommittee, 0))
+	}, "evidence", "exposure", "--signer", b.history.getMember(exposedCommittee, 0).id)
+}
+
+// measureAcceptances lists the last minute, and then the history of exposedCommittee. It must precede the prunes.
+func (b *benchmark) measureAcceptances(ctx context.Context) (string, error) {
+	start := time.Now()
+	output, err := b.runCommand(ctx, "acceptances", "--since", start.Add(-time.Minute).Format(time.RFC3339))
+	if err != nil {
+		return "", err
+	}
+	figures := fmt.Sprintf("the last minute's %d lines in %.2f s", bytes.Count(output, []byte("\n")), time.Since(start).Seconds())
+	start = time.Now()
+	output, err = b.runCommand(ctx, "acceptances", "--since", "2000-01-01T00:00:00Z", "--until", start.Add(-dayDuration/2).Format(time.RFC3339),
+		"--committee", decision{committee: exposedCommittee}.getKey().Committee)
+	lineCount := bytes.Count(output, []byte("\n"))
+	return fmt.Sprintf("%s, one committee's %d in %.2f s", figures, lineCount, time.Since(start).Seconds()),
+		errors.Join(err, checkCount("lines", lineCount, b.history.dayCount*b.history.countRounds(exposedCommittee, 0)))
+}
+
+// buildRetentionCommand selects the epochs up to lastDay.
+func (b *benchmark) buildRetentionCommand(lastDay int, flags ...string) []string {
+	age := time.Duration(b.history.dayCount-lastDay-1)*dayDuration - dayDuration/2
+	return append([]string{"registry", "prune", "--older-than", fmt.Sprintf("%.0fh", age.Hours())}, flags...)
+}
+
+// measureRetentionCheck must precede the prunes.
+func (b *benchmark) measureRetentionCheck(ctx context.Context) (string, error) {
+	var result admin.RetentionResult
+	return b.repeatCommand(ctx, &result, func() error {
+		return checkCount("selected epochs", len(result.Epochs), committeeCount)
+	}, b.buildRetentionCommand(0, "--dry-run")...)
+}
+
+// waitForFreedSpace follows a node's store until it has shrunk, and then has not for a while.
+// It returns the MB freed, and the time of the last decrease.
+func waitForFreedSpace(ctx context.Context, node *config.Node) (freedSize float64, freedAt time.Time, err error) {
+	// A merge of small runs frees less than minDecrease, and a deleted segment or a batch of shrunken ones more.
+	const minDecrease, quietDuration, interval = 2, 3 * time.Second, 200 * time.Millisecond
+	for size := readStoreSize(ctx, node); err == nil && (freedSize == 0 || time.Since(freedAt) < quietDuration); {
+		err = sleepFor(ctx, interval)
+		previous := size
+		if size = readStoreSize(ctx, node); previous-size > minDecrease {
+			freedSize, freedAt = freedSize+previous-size, time.Now()
+		}
+	}
+	return freedSize, freedAt, err
+}
+
+// measurePrune lasts until every node has freed space, which each does after a random delay.
+func (b *benchmark) measurePrune(ctx context.Context) (string, error) {
+	freedSizes, freedTimes, start := make([]float64, len(b.nodes)), make([]time.Time, len(b.nodes)), time.Now()
+	var elapsed time.Duration
+	used, err := b.measureUsage(func() error {
+		group, ctx := errgroup.WithContext(ctx)
+		for id, node := range b.nodes {
+			group.Go(func() (err error) {
+				freedSizes[id], freedTimes[id], err = waitForFreedSpace(ctx, node)
+				return err
+			})
+		}
+		group.Go(func() error {
+			_, err := b.runCommand(ctx, b.buildRetentionCommand(0, "--yes")...)
+			elapsed = time.Since(start)
+			return err
+		})
+		return group.Wait()
+	})
+	writtenSize := used.writtenSize - b.loadWriteRate*time.Since(start).Seconds()
+	return fmt.Sprintf("command %.2f s, all freed by %.1f s, wrote %.1f%% of %.0f MB", elapsed.Seconds(),
+		slices.MaxFunc(freedTimes, time.Time.Compare).Sub(start).Seconds(), 100*writtenSize/freedSizes[measuredNode], freedSizes[measuredNode]), err
+}
+
+// measureExport exports and prunes day 1, whose size grows with the store's. It must follow measurePrune.
+func (b *benchmark) measureExport(ctx context.Context) (string, error) {
+	directory, start := filepath.Join(b.targetDirectory, "export"), time.Now()
+	output, err := b.runCommand(ctx, b.buildRetentionCommand(1, "--export-directory", directory, "--yes", "--json")...)
+	elapsed := time.Since(start)
+	if err != nil {
+		return "", err
+	}
+	result := admin.RetentionResult{Export: new(admin.Export)}
+	err = json.Unmarshal(output, &result)
+	paths, _ := filepath.Glob(filepath.Join(directory, "acceptances-*.jsonl"))
+	var size float64
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil {
+			size += float64(info.Size()) / megabyte
+		}
+	}
+	return formatSpeed(size, elapsed), errors.Join(err, checkCount("exported acceptances", result.Export.AcceptanceCount, b.history.countDecisions(1)))
+}
+
+func formatSpeed(size float64, elapsed time.Duration) string {
+	return fmt.Sprintf("%.0f MB at %.0f MB/s", size, size/elapsed.Seconds())
+}

@@ -1,0 +1,72 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+)
+
+// Completeness says whether a list of releases may lack one.
+type Completeness struct {
+	// Incomplete reports that the list may lack a release, for one of the reasons below.
+	Incomplete bool `json:"incomplete"`
+	// RolledBack reports that the journal or a reader's last run shows a rollback, and that no restore has followed it or brought back what the journal has.
+	RolledBack bool `json:"rolledBack,omitempty"`
+	// JournalError says why the journal could not be checked for a rollback.
+	JournalError string `json:"journalError,omitempty"`
+	// MayLackEpochs reports a restore of the registry group. Its rollback may have erased epochs of any signer.
+	MayLackEpochs bool `json:"mayLackEpochs,omitempty"`
+	// IncompleteGroups serve a selected epoch, but no majority of their owners answered.
+	IncompleteGroups []topology.GroupID `json:"incompleteGroups,omitempty"`
+	// IncompleteEpochs are selected, and were pruned or restored.
+	IncompleteEpochs []EpochName `json:"incompleteEpochs,omitempty"`
+	// PrunedEpochCount is the number of IncompleteEpochs that are entirely pruned, as by retention.
+	PrunedEpochCount int `json:"prunedEpochCount,omitempty"`
+}
+
+// IsCompleteForRetainedEpochs reports whether the list lacks at most those of entirely pruned epochs.
+func (c *Completeness) IsCompleteForRetainedEpochs() bool {
+	return !c.RolledBack && c.JournalError == "" && !c.MayLackEpochs && len(c.IncompleteGroups) == 0 && len(c.IncompleteEpochs) == c.PrunedEpochCount
+}
+
+// assessCompleteness updates state, and completes result, which has the IncompleteGroups of a finished scan of the epochs
+// in names. couldSelectLostEpochs means that an epoch which a rollback has erased might have been selected.
+func (a *Admin) assessCompleteness(ctx context.Context, state *registry.State, names map[EpochName]uint32, couldSelectLostEpochs bool, result *Completeness) error {
+	// The journal is read before the log, or else a concurrent update would look like a rollback.
+	journal, journalErr := a.readJournalIndex()
+	seen, err := a.readSeenLog()
+	if err != nil {
+		return err
+	}
+	// An owner drops marks as soon as it learns of a prune, so only a later read of the registry shows them all.
+	if err := a.syncRegistry(ctx, state); err != nil {
+		return err
+	}
+	if a.isReader {
+		result.RolledBack = !a.advanceSeenLog(seen, state)
+	} else {
+		if journalErr == nil {
+			journalErr = cmp.Or(a.checkRollbackRestored(journal, state), journal.checkReplayed(state))
+		}
+		if result.RolledBack = errors.Is(journalErr, ErrRolledBack); journalErr != nil && !result.RolledBack {
+			result.JournalError = journalErr.Error()
+		}
+	}
+	result.MayLackEpochs = state.MayLackEpochs() && couldSelectLostEpochs
+	for _, name := range slices.SortedFunc(maps.Keys(names), EpochName.compare) {
+		epoch := state.FindEpochByID(names[name])
+		if epoch.IsRestored() || epoch.IsPruned(0) {
+			result.IncompleteEpochs = append(result.IncompleteEpochs, name)
+		}
+		if epoch.IsPruned(registry.AllRounds) {
+			result.PrunedEpochCount++
+		}
+	}
+	result.Incomplete = result.PrunedEpochCount > 0 || !result.IsCompleteForRetainedEpochs()
+	return nil
+}

@@ -1,0 +1,215 @@
+package storage
+
+import (
+	"errors"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
+)
+
+// countingFS counts the reads of segments, runs and filters.
+type countingFS struct {
+	OSFS
+	readCount, readSize atomic.Int64
+}
+
+type countingFile struct {
+	File
+	fileSystem *countingFS
+}
+
+func (f *countingFS) Open(path string) (File, error) {
+	file, err := f.OSFS.Open(path)
+	return countingFile{file, f}, err
+}
+
+func (f *countingFS) OpenUncached(path string) (File, error) {
+	file, err := f.OSFS.OpenUncached(path)
+	return countingFile{file, f}, err
+}
+
+func (f countingFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	f.fileSystem.readCount.Add(1)
+	f.fileSystem.readSize.Add(int64(len(buffer)))
+	return f.File.ReadAt(buffer, offset)
+}
+
+// largeStore has dayCount days of dailyCount records, each day in 2,000 new spaces or, with hasRandomRounds, in the same ones.
+type largeStore struct {
+	*testStore
+	b          *testing.B
+	directory  string
+	fileSystem countingFS
+	thresholds limits
+
+	dayCount, dailyCount, valueLength int
+	hasRandomRounds                   bool
+}
+
+const dailySpaceCount = 2000
+
+func (s *largeStore) getKey(day, index int) Key {
+	if s.hasRandomRounds {
+		return Key{Space: uint32(index % dailySpaceCount), Round: mixBits(uint64(day*s.dailyCount + index))}
+	}
+	return Key{Space: uint32(day*dailySpaceCount + index%dailySpaceCount), Round: uint64(index / dailySpaceCount)}
+}
+
+func (s *largeStore) open() {
+	var err error
+	s.testStore, err = tryOpenStoreWith(s.b, s.directory, Options{FS: &s.fileSystem, limits: &s.thresholds, GetTimes: getTestTimes})
+	require.NoError(s.b, err)
+}
+
+func (s *largeStore) evictFiles() {
+	paths, _ := filepath.Glob(filepath.Join(s.directory, "*"))
+	for _, path := range paths {
+		if file, err := os.Open(path); err == nil {
+			_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+			file.Close()
+		}
+	}
+}
+
+// measureStep logs the time and the reads of one of count calls of step.
+func (s *largeStore) measureStep(name string, count int, step func()) {
+	start, readCount, readSize := time.Now(), s.fileSystem.readCount.Load(), s.fileSystem.readSize.Load()
+	for range count {
+		step()
+	}
+	s.b.Logf("%s: %v, %.1f reads of %.3f MB", name, time.Since(start)/time.Duration(count),
+		float64(s.fileSystem.readCount.Load()-readCount)/float64(count), float64(s.fileSystem.readSize.Load()-readSize)/1e6/float64(count))
+}
+
+func (s *largeStore) fillStore() {
+	s.open()
+	require.NoError(s.b, s.ReleaseJournal())
+	value := make([]byte, s.valueLength)
+	for day := range s.dayCount {
+		littleEndian.PutUint64(value, uint64(day+1))
+		for index := range s.dailyCount {
+			if s.Put(s.getKey(day, index), 1, value); index%int(s.thresholds.segmentSize/1024) == 0 {
+				require.NoError(s.b, s.commitAndWait())
+			}
+		}
+	}
+	require.NoError(s.b, s.rotateAndFlush())
+	for len(s.selectMergeInputs()) > 0 {
+		time.Sleep(10 * time.Millisecond)
+	}
+	s.closeStore()
+}
+
+func (s *largeStore) requireKey(key Key, isExpected bool) {
+	value, err := s.Get(key)
+	require.NoError(s.b, err)
+	require.Equal(s.b, "found", value != nil, isExpected)
+}
+
+func (s *largeStore) measureLookups() {
+	getOldKey := func() { s.requireKey(s.getKey(s.dayCount/3, rand.N(s.dailyCount)), true) }
+	getNewKey := func() { s.requireKey(s.getKey(s.dayCount-1, 2*s.dailyCount+rand.N(s.dailyCount)), false) }
+	s.measureStep("old key, cold", 200, getOldKey)
+	s.measureStep("new key", 2000, getNewKey)
+	if s.hasRandomRounds {
+		for s.manifest.Load().listGroups(&s.thresholds)[0][0].groupFilter.Load() == nil || len(s.compactorSignal) > 0 {
+			for range 5000 {
+				getNewKey()
+			}
+			s.compactorSignal.notify()
+			time.Sleep(5 * time.Second)
+		}
+		s.measureStep("new key, with group filters", 2000, getNewKey)
+		s.measureStep("old key, with group filters", 2000, getOldKey)
+	}
+}
+
+// measureSalvage damages a sector of the file that selectName selects.
+func (s *largeStore) measureSalvage(name string, selectName func(*manifest) string) {
+	s.ClearOrigin()
+	path := filepath.Join(s.directory, selectName(s.manifest.Load()))
+	s.closeStore()
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(s.b, err)
+	_, err = file.WriteAt(make([]byte, sectorSize), sectorSize)
+	require.NoError(s.b, errors.Join(err, file.Sync(), file.Close(), os.WriteFile(path+"."+corruptionMarkerName, nil, 0o600)))
+	s.evictFiles()
+	s.measureStep(name, 1, s.open)
+	require.Equal(s.b, "the damage is identified", s.GetDamage() != nil, true)
+}
+
+func (s *largeStore) measureSteps() {
+	s.measureStep("fill", 1, s.fillStore)
+	s.evictFiles()
+	s.measureStep("Open, cold", 1, s.open)
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	descriptors, _ := os.ReadDir("/proc/self/fd")
+	current := s.manifest.Load()
+	s.b.Logf("%d MB in %d segments and %d runs with %d rows; heap %d MiB, %d descriptors, manifest %d KB", s.GetStats().DiskBytes/1e6,
+		len(current.segments), len(current.runs), countRows(current.runs), memory.HeapAlloc>>20, len(descriptors), len(encodeManifest(current))/1000)
+	s.measureLookups()
+	s.measureStep("ListSpaces of all", 1, func() {
+		_, err := s.ListSpaces(0, math.MaxUint32)
+		require.NoError(s.b, err)
+	})
+	s.evictFiles()
+	s.measureStep("scan of one space, cold", 1, func() {
+		space := s.getKey(s.dayCount/2, 0).Space
+		found, err := scanSelectedValues(s.Store, Selection{HasSpace: func(candidate uint32) bool { return candidate == space }}, 256)
+		require.Equal(s.b, "the scan succeeds", err == nil && len(found) >= s.dailyCount/dailySpaceCount, true)
+	})
+	s.measureStep("checkpoint", 10, func() { require.NoError(s.b, s.writeThrough(s.Put(Key{Space: math.MaxUint32}, 1, make([]byte, 8)))) })
+	if !s.hasRandomRounds {
+		s.measureSalvage("salvage of a segment's sector, cold", func(m *manifest) string { return m.segments[len(m.segments)/3].getName() })
+		s.measureSalvage("salvage of a partition's run, cold", func(m *manifest) string { return m.runs[0].getName() })
+		require.NoError(s.b, s.ReleaseJournal())
+		for day := range uint32(2) {
+			before, pruned := s.GetStats(), KeySet{{0, (day+1)*dailySpaceCount - 1, math.MaxUint64}}
+			s.measureStep("prune of a day", 1, func() {
+				s.Prune(pruned)
+				s.waitForPrune(pruned)
+			})
+			after := s.GetStats()
+			s.b.Logf("it freed %d MB, and wrote %.2f MB", (before.DiskBytes-after.DiskBytes)/1e6, float64(after.BytesWritten-before.BytesWritten)/1e6)
+		}
+	}
+	s.closeStore()
+}
+
+// BenchmarkLargeStore needs -benchtime 1x and -v, and up to 13 GB in TMPDIR.
+func BenchmarkLargeStore(b *testing.B) {
+	for name, scenario := range map[string]struct {
+		dayCount, dailyCount, valueLength int
+		hasRandomRounds                   bool
+		divisor                           Position // Of the sizes of segments and partitions.
+	}{
+		// The records have a quarter of their size, so a partition has its real number of entries.
+		"FiftyMillion": {10, 5_000_000, 162, false, 4},
+		// The store has the files and the spaces of 4.4 billion decisions.
+		"NinetyDays":   {90, 47_700, 744, false, 1024},
+		"RandomRounds": {90, 47_700, 744, true, 1024},
+	} {
+		b.Run(name, func(b *testing.B) {
+			s := &largeStore{
+				b: b, directory: filepath.Join(b.TempDir(), "data"), thresholds: defaultLimits,
+				dayCount: scenario.dayCount, dailyCount: scenario.dailyCount, valueLength: scenario.valueLength, hasRandomRounds: scenario.hasRandomRounds,
+			}
+			require.NoError(b, Format(s.directory))
+			t := &s.thresholds
+			t.segmentSize, t.partitionSize, t.groupSize = t.segmentSize/scenario.divisor, t.partitionSize/scenario.divisor, t.groupSize/scenario.divisor
+			t.maxReplaySize, t.pruneDelayPerMebibyte, t.scrubInterval = min(t.maxReplaySize, t.partitionSize/4), 0, 0
+			s.measureSteps()
+		})
+	}
+}
