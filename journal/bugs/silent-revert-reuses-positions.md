@@ -18,7 +18,7 @@ The fault model says that a recovery ends the fault. By reading, a later recover
 Limiting the cursor instead would fail if the reply were lost, because the repeated request would then look served.
 For an earlier boot the value no longer changes, so it limits the cursor. It is saved every 250 ms, so a crash repeats at most that much of a peer's scans.
 
-A node that notices a revert still voids all cursors, because a peer's refill names positions in its log too.
+A node that notices a revert still voids all cursors, because a peer's refill names positions in its log too (`TestResumedSourceOfARefillCopiesTheRefill`).
 The list of boots moved to its own key, so the periodic write no longer grows with the number of starts.
 
 **Tests.** `TestPeersCopyTheRecordsAtPositionsThatASilentRevertReused`, with and without a restart, and a mutant for each half.

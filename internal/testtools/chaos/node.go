@@ -95,25 +95,45 @@ func (f faultyFS) OpenDirect(path string) (storage.WritableFile, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return faultyDirectFile{faultyFile{file, direct, f}, direct.(storage.CommitThread)}, nil
+	return &faultyDirectFile{faultyFile: faultyFile{file, direct, f}, CommitThread: direct.(storage.CommitThread)}, nil
 }
 
 type faultyDirectFile struct {
 	faultyFile
 	storage.CommitThread
+	// isFailing means that the request in flight must report a failed write.
+	isFailing bool
 }
 
 // Start makes the thread skip its write during a fault. The store then repeats it through WriteAt and Sync.
-func (f faultyDirectFile) Start(request *committhread.Request) {
-	if slices.ContainsFunc([]string{failingSyncMarker, slowDiskMarker, stalledDiskMarker, fullDiskMarker}, f.fileSystem.hasMarker) {
+// A failing sync is instead the thread's own result, and as in Sync, half of those batches are written.
+func (f *faultyDirectFile) Start(request *committhread.Request) {
+	f.isFailing = f.fileSystem.hasMarker(failingSyncMarker)
+	if f.isFailing && rand.N(2) == 0 || slices.ContainsFunc([]string{slowDiskMarker, stalledDiskMarker, fullDiskMarker}, f.fileSystem.hasMarker) {
 		request.ModificationTime = -1
 	}
 	f.CommitThread.Start(request)
 }
 
+func (f *faultyDirectFile) TakeResult() (committhread.Result, bool) {
+	result, isDone := f.CommitThread.TakeResult()
+	return f.injectFailure(result), isDone
+}
+
+func (f *faultyDirectFile) WaitForResult() committhread.Result {
+	return f.injectFailure(f.CommitThread.WaitForResult())
+}
+
+func (f *faultyDirectFile) injectFailure(result committhread.Result) committhread.Result {
+	if f.isFailing {
+		return committhread.Result{Outcome: committhread.Failed, Errno: syscall.EIO}
+	}
+	return result
+}
+
 // Sync writes half of the batches that fail. Recovery must tolerate a batch that was
 // written, and only a lost one exposes an acknowledgement despite the error.
-func (f faultyDirectFile) Sync() error {
+func (f *faultyDirectFile) Sync() error {
 	if !f.fileSystem.hasMarker(failingSyncMarker) {
 		return f.writer.Sync()
 	}
@@ -123,7 +143,7 @@ func (f faultyDirectFile) Sync() error {
 	return syscall.EIO
 }
 
-func (f faultyDirectFile) Close() error { return errors.Join(f.writer.Close(), f.File.Close()) }
+func (f *faultyDirectFile) Close() error { return errors.Join(f.writer.Close(), f.File.Close()) }
 
 func (f faultyFS) hasMarker(name string) bool {
 	_, err := os.Stat(filepath.Join(f.markerDirectory, name))

@@ -125,8 +125,8 @@ func TestShardsRollOverOnAgedMesh(t *testing.T) {
 			lastGroups[operation.Group] = lastGroups[operation.Group] || epoch == 6
 		}
 	}
-	if len(countsByEpoch) != 3 {
-		t.Errorf("new certificates by epoch are %v, expected epochs 4 to 6", countsByEpoch)
+	if len(countsByEpoch) != 3 || countsByEpoch[4]+countsByEpoch[5]+countsByEpoch[6] != 100 {
+		t.Errorf("new certificates by epoch are %v, expected 100 in epochs 4 to 6", countsByEpoch)
 	}
 	if !lastGroups[0] || !lastGroups[1] {
 		t.Errorf("the last epoch's operations have groups %v, expected both", lastGroups)

@@ -137,10 +137,11 @@ func (m *mesh) endFaultsWithoutSite(site int) {
 		return
 	}
 	m.repairEnvironment()
-	if slices.ContainsFunc(running, (*node).isMarkedByLateReport) {
-		return
-	}
-	m.runUntilTimeout(maxOutageDuration, func() error { return checkActive(running) })
+	// A marked disk is a third fault beside the dead site, so its group may hold.
+	intact := slices.DeleteFunc(slices.Clone(running), func(n *node) bool {
+		return slices.ContainsFunc(running, func(owner *node) bool { return owner.group == n.group && owner.isMarkedByLateReport() })
+	})
+	m.runUntilTimeout(maxOutageDuration, func() error { return checkActive(intact) })
 	m.mark(coldStartWithoutSite)
 }
 

@@ -57,3 +57,30 @@ func TestPeerThatLacksARefillsSourceCopiesTheRefill(t *testing.T) {
 		s.waitForRecovery(s.nodes[1])
 	})
 }
+
+// Only the refilled disk keeps the keys. Its source has since reused their positions, and must not take them for its own.
+func TestResumedSourceOfARefillCopiesTheRefill(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) {
+		refilled, source, next := s.nodes[0], s.nodes[1], certificateX
+		snapshot := s.takeIdleSnapshots(source)[0]
+		partition := s.isolateNodes(s.nodes[2])
+		s.acceptManyKeys()
+		reports := s.dropPackets(hasType[*wire.Report])
+		refilled.restartFrom(emptyImage)
+		s.network.removeFilter(partition)
+		s.waitForRecovery(refilled)
+		lostEnd, partition := source.current.end, s.isolateNodes(source)
+		snapshot.resumeProcess(resumption{})
+		for next.key.Round += manyKeyCount; snapshot.process.disk.end <= lostEnd; s.runFor(longWait) {
+			for range 50 {
+				next.key.Round++
+				snapshot.process.submit(next)
+			}
+		}
+		s.network.removeFilter(reports)
+		s.dropPackets(hasType[*wire.Report], matchSender(refilled)) // The third owner must not copy the keys first.
+		s.network.removeFilter(partition)
+		s.waitForResumeError(snapshot.process)
+		s.waitForRecovery(source)
+	})
+}

@@ -38,6 +38,7 @@ func init() {
 			{disruption, "r.records.ForgetBoots(0)", ""},
 			{"protocol/replica/source.go", "r.resolveCursor(served)", "r.resolveCursor(m.From)"},
 		}},
+		mutant{"snapshot: a refill's source in reused positions", []edit{{disruption, "r.records.ForgetBoots(0)", ""}}},
 		mutant{"snapshot: a cursor that the process has not served is no signal", []edit{{"protocol/replica/source.go", "served != m.From && served.Boot == r.boot {", "served.Boot == r.boot {\nserved = m.From\n} else if false {"}}},
 		mutant{"snapshot: a restart hides cursors into reused positions", []edit{{"protocol/replica/source.go", "r.resolveCursor(served)", "r.resolveCursor(m.From)"}}},
 	)
