@@ -18,6 +18,7 @@ type options struct {
 	clientCount, rate            int
 	nodeCount, deadNodeCount     int
 	nodeCPUCount                 int
+	isPowerLoss                  bool
 	preparation, outage, measure time.Duration
 }
 
@@ -37,6 +38,7 @@ func main() {
 	flags.IntVar(&o.nodeCount, "nodes", 6, "size of the group; 1 gives a small machine the load of one owner")
 	flags.IntVar(&o.deadNodeCount, "dead-nodes", 0, "nodes that do not start again; 2 is a dead site")
 	flags.IntVar(&o.nodeCPUCount, "node-cpus", 12, "CPUs of all nodes, which share them unless --nodes divides the number; the load gets the others")
+	flags.BoolVar(&o.isPowerLoss, "power-loss", false, "drop the packets of stopped nodes, so that no client learns of the crash; needs root, nft, ss and a network namespace with only the loopback interface")
 	flags.DurationVar(&o.preparation, "preparation", 20*time.Second, "time for the load to sign its certificates and connect")
 	flags.DurationVar(&o.outage, "outage", 3*time.Second, "time from the kill to the restart, in whole seconds")
 	flags.DurationVar(&o.measure, "duration", 12*time.Second, "length of the load after the restart, in whole seconds")
@@ -46,6 +48,11 @@ func main() {
 func runInNewDirectory(command *cobra.Command, o options) error {
 	if maxCount := (o.nodeCount - 1) / 2; o.deadNodeCount < 0 || o.deadNodeCount > maxCount {
 		return fmt.Errorf("--dead-nodes is %d, expected 0 to %d", o.deadNodeCount, maxCount)
+	}
+	if o.isPowerLoss {
+		if err := checkPrivateNetwork(); err != nil {
+			return err
+		}
 	}
 	directory, err := os.MkdirTemp(o.parentDirectory, "qcmesh-bench-")
 	if err != nil {

@@ -135,13 +135,16 @@ func (s *scenario) injectFault(ctx context.Context, start time.Time, r *result) 
 			return err
 		}
 		r.samples = append(r.samples, sample)
-		if elapsed == healthyDuration {
+		switch liveCount := s.nodeCount - s.deadNodeCount; elapsed {
+		case healthyDuration:
+			err = s.dropPackets(ctx, 0)
 			s.killNodes()
+			err = errors.Join(err, s.deleteSockets(ctx))
+		case healthyDuration + s.outage:
+			err = errors.Join(s.dropPackets(ctx, liveCount), s.startNodes(ctx, liveCount))
 		}
-		if elapsed == healthyDuration+s.outage {
-			if err := s.startNodes(ctx, s.nodeCount-s.deadNodeCount); err != nil {
-				return err
-			}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
