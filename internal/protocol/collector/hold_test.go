@@ -22,7 +22,11 @@ func TestHoldNamesItsGroupAndTheUnreachableOwners(t *testing.T) {
 		"silent owners, and one that cannot vote": {func(h *harness, requests []request) {
 			h.endorse(requests[:2], clientwire.LoadNormal)
 			h.abstain(requests[2:3], noMajority)
-			h.advanceTime(AttemptTimeout)
+			for range AttemptTimeout / progressCheckInterval {
+				h.advanceTime(progressCheckInterval)
+				h.abstain(selectRequests[*clientwire.VoteRequest](h.takeRequests()), noMajority)
+			}
+			h.advanceTime(AttemptTimeout % progressCheckInterval)
 		}, []string{"node-3", "node-4"}},
 		"owners that cannot vote": {func(h *harness, requests []request) { h.abstain(requests, noMajority) }, nil},
 	} {

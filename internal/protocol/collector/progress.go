@@ -32,7 +32,7 @@ func (c *Collector) handleVotingTimeout(a *attempt) {
 	c.advanceVoting(a)
 }
 
-// askUnreachedOwners asks the owners that the overdue attempt a has skipped, or whose links have failed. An
+// askUnreachedOwners asks the owners that the overdue attempt a has skipped, whose links have failed, or that were not ready. An
 // awaited owner may never answer, so a majority may need them. It also replaces stalled links, because
 // TCP's backoff can outlast a partition by many seconds.
 func (c *Collector) askUnreachedOwners(a *attempt) {

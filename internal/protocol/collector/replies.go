@@ -14,7 +14,13 @@ import (
 // HandleConnect reports the identity in the TLS certificate at the other end of
 // link. After an error the driver must close the connection without sending.
 func (c *Collector) HandleConnect(link *Link, node topology.NodeID, generation topology.KeyGeneration) error {
-	return c.pool.HandleConnect(link, node, generation)
+	if err := c.pool.HandleConnect(link, node, generation); err != nil {
+		return err
+	}
+	if group, isReconnected := c.pool.FindReconnectedGroup(link); isReconnected {
+		c.flows.HandleReconnect(group)
+	}
+	return nil
 }
 
 // HandleFrame processes a frame from link. After an error the driver must close the connection.
@@ -79,6 +85,8 @@ func (c *Collector) handleAbstention(link *Link, m *clientwire.Abstention) {
 			a.serving |= bitset.Only(slot)
 		} else if m.IsKeySpecific {
 			a.serving |= bitset.Only(slot)
+		} else if m.Reason == certificate.ReasonNoMajority && m.Rejection == "" {
+			a.disconnected |= bitset.Only(slot) // It may be ready by the next progress check.
 		}
 		if m.IsDeclined && a.phase == phaseVoting && a.optional.slots.Has(slot) {
 			a.optional.declined |= bitset.Only(slot)
@@ -114,6 +122,9 @@ func (c *Collector) HandleClose(link *Link, cause error) {
 	for _, id := range affected {
 		if a, slot := c.attempts.takeAnswer(link, id); a != nil {
 			a.disconnected |= bitset.Only(slot)
+			if a.phase == phaseVoting && link.MayRedialAtOnce() && a.repair.requestCounts[slot] < maxRequestsPerOwner {
+				c.askOwners(a, bitset.Only(slot), true)
+			}
 			c.failSlot(a, slot, failure, clientwire.LoadNormal)
 		}
 	}

@@ -2,8 +2,8 @@ package simulation
 
 import (
 	"bytes"
-	"errors"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -13,7 +13,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/voter"
 )
 
-var errConnectionReset = errors.New("connection reset")
+var errConnectionReset error = syscall.ECONNRESET
 
 // retransmissionTimeout is how long TCP takes to repeat a lost segment that no other follows.
 const retransmissionTimeout = 200 * time.Millisecond

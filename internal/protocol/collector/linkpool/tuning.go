@@ -6,6 +6,8 @@ const (
 	// LinkTimeout closes a link that has answered none of its requests for this long. A working
 	// verifier answers each within 2 s.
 	LinkTimeout = 10 * time.Second
+	// IdleTimeout closes the link of calls with an Endpoint.
+	IdleTimeout = 10 * time.Second
 	// MinStallTime lets TCP repeat a lost segment twice before a progress check replaces its link.
 	MinStallTime = time.Second
 	// DescriptorReleaseDelay is the time for the driver to close a link's socket.
