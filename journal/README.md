@@ -134,6 +134,7 @@ Bugs:
 
 Decisions:
 
+- [Explaining a certificate, and diagnosing an outage](decisions/explain-and-outage-diagnosis.md)
 - [Root, fresh volumes, HAProxy and `load` on a mesh in use](decisions/ordinary-mistakes.md)
 - [Peers are admitted by an allow list](decisions/allow-list.md)
 - [Package layout](decisions/layout.md)
@@ -215,6 +216,7 @@ Decisions:
 - [A ledger that pays once, and the Java example](decisions/pay-once-tutorial.md)
 - [A gateway's address must be closed to other local users](decisions/gateway-local-users.md)
 - [The gateway](decisions/gateway.md)
+- [Metrics and readiness on the client's side](decisions/client-metrics.md)
 
 Bugs:
 

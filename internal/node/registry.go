@@ -12,15 +12,12 @@ import (
 )
 
 func (s *server) ReadRegistryLog(ctx context.Context, request *qcmeshv1.ReadRegistryLogRequest) (*qcmeshv1.ReadRegistryLogResponse, error) {
-	if request.Local {
-		return s.readLogPage(ctx, request.StartIndex, func(_ *registrylog.Log, done func(error)) { done(nil) })
-	}
-	return s.readLogPage(ctx, request.StartIndex, (*registrylog.Log).Sync)
+	return s.readLogPage(ctx, request.StartIndex, request.Local, (*registrylog.Log).Sync)
 }
 
 // ExportRegistry fails during a restore of the registry group, because a log without that restore's entry looks like a fork.
 func (s *server) ExportRegistry(ctx context.Context, request *qcmeshv1.ExportRegistryRequest) (*qcmeshv1.ExportRegistryResponse, error) {
-	page, err := s.readLogPage(ctx, request.StartIndex, (*registrylog.Log).SyncEvidence)
+	page, err := s.readLogPage(ctx, request.StartIndex, request.Local, (*registrylog.Log).SyncEvidence)
 	if err != nil {
 		return nil, err
 	}
@@ -31,8 +28,11 @@ func (s *server) ExportRegistry(ctx context.Context, request *qcmeshv1.ExportReg
 	}}, nil
 }
 
-// readLogPage returns the entries from startIndex on, once syncLog has succeeded.
-func (s *server) readLogPage(ctx context.Context, startIndex uint64, syncLog func(*registrylog.Log, func(error))) (*qcmeshv1.ReadRegistryLogResponse, error) {
+// readLogPage returns the entries from startIndex on, once syncLog has succeeded, or at once if isLocal.
+func (s *server) readLogPage(ctx context.Context, startIndex uint64, isLocal bool, syncLog func(*registrylog.Log, func(error))) (*qcmeshv1.ReadRegistryLogResponse, error) {
+	if isLocal {
+		syncLog = func(_ *registrylog.Log, done func(error)) { done(nil) }
+	}
 	return callLoop(ctx, s, func(v *protocol.Verifier, done func(*qcmeshv1.ReadRegistryLogResponse, error)) {
 		syncLog(v.Log, func(err error) {
 			if err != nil {

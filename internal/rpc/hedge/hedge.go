@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -41,6 +42,8 @@ func CallAny[Target, Response any](ctx context.Context, policy Policy, targets [
 		idle <- target
 	}
 	var noTarget Target
+	var asked []string
+	var hasFailed bool
 	var delayEnd <-chan time.Time
 	failure, progress := errors.New("no verifier has answered"), time.Tick(progressInterval)
 	// next is nil, which blocks, while the latest call is within its delay.
@@ -48,6 +51,10 @@ func CallAny[Target, Response any](ctx context.Context, policy Policy, targets [
 		select {
 		case target := <-next:
 			next, delayEnd = nil, time.After(policy.Delay)
+			if !hasFailed {
+				asked = append(asked, fmt.Sprint(target))
+				failure = errors.New("no answer from " + strings.Join(asked, ", "))
+			}
 			go func() {
 				response, err := call(ctx, target)
 				replies <- reply{target, response, err}
@@ -66,7 +73,7 @@ func CallAny[Target, Response any](ctx context.Context, policy Policy, targets [
 			if connect.IsWireError(err) || !connect.IsWireError(failure) {
 				failure = err
 			}
-			next = idle
+			next, hasFailed = idle, true
 			if policy.RetryInterval == 0 {
 				usableCount--
 			} else {

@@ -97,3 +97,28 @@ func TestReadDoesNotWaitForAntiEntropy(t *testing.T) {
 		}
 	})
 }
+
+func TestPeekAsksNoOwnerToWrite(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		s.decideAll(certificateX)
+		s.runFor(longWait)
+		s.dropPackets(func(p *packet) bool {
+			if read, isRead := p.message.(*wire.Read); isRead && len(read.Reported) > 0 {
+				reportViolation("reads", "a peek asked an owner to save the stamps %+v", read.Reported)
+			}
+			return false
+		})
+		markCount, p := 0, s.nodes[0].getProcess()
+		p.runEvent(func() {
+			p.verifier.Coordinator.PeekRecord(scenarioKey, func(view *coordinator.RecordView, err error) {
+				if err == nil {
+					markCount = len(view.Marks)
+				}
+			})
+		})
+		s.runFor(coordinator.RequestTimeout)
+		if markCount != 1 {
+			reportViolation("reads", "a peek found %d marks, expected one", markCount)
+		}
+	})
+}
