@@ -18,6 +18,7 @@ type options struct {
 	clientCount, rate            int
 	nodeCount, deadNodeCount     int
 	nodeCPUCount                 int
+	loadArguments                []string
 	isPowerLoss                  bool
 	preparation, outage, measure time.Duration
 }
@@ -25,10 +26,12 @@ type options struct {
 func main() {
 	var o options
 	root := &cobra.Command{
-		Use:   "restart",
+		Use:   "restart [-- FLAGS OF QCMESH LOAD]",
 		Short: "Kill and restart a group under load, and print the figures of each second",
-		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return runInNewDirectory(command, o) },
+		RunE: func(command *cobra.Command, arguments []string) error {
+			o.loadArguments = arguments
+			return runInNewDirectory(command, o)
+		},
 	}
 	flags := root.Flags()
 	flags.StringVar(&o.executable, "qcmesh", "", "binary for the nodes and the load (default: built from this checkout)")

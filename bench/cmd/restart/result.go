@@ -3,6 +3,8 @@ package main
 import (
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/prometheus/procfs"
@@ -19,14 +21,30 @@ type sample struct {
 	cpuSeconds      float64
 	descriptorCount int
 	residentBytes   int
+	// loadSeconds is the busy time of the load's CPUs, and stolenSeconds the time that the host withheld from all CPUs.
+	loadSeconds, stolenSeconds float64
 }
 
-func sampleNodes(nodes []*supervisor.Process) (s sample, err error) {
+func takeSample(nodes []*supervisor.Process, loadCPUs string) (s sample, err error) {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return s, err
+	}
+	machine, err := proc.Stat()
+	if err != nil {
+		return s, err
+	}
+	s.stolenSeconds = machine.CPUTotal.Steal
+	for index, cpu := range machine.CPU {
+		if slices.Contains(strings.Split(loadCPUs, ","), fmt.Sprint(index)) {
+			s.loadSeconds += cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
+		}
+	}
 	for _, node := range nodes {
 		if node.HasExited() {
 			return s, node.DescribeExit()
 		}
-		process, err := procfs.NewProc(node.PID())
+		process, err := proc.Proc(node.PID())
 		if err != nil {
 			return s, err
 		}
@@ -55,12 +73,13 @@ type result struct {
 // print numbers the seconds from the restart. It returns an error if an answer was wrong.
 func (r *result) print(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 1, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "second\tp50 ms\tp99 ms\tgoodput\tcores\tfds\tMiB\t")
+	fmt.Fprintln(table, "second\tp50 ms\tp99 ms\tgoodput\tcores\tfds\tMiB\tload cores\tstolen\t")
 	recoverySeconds := 0
 	for index, second := range r.report.Timeline[:min(len(r.report.Timeline), len(r.samples)-1)] {
 		start, end := r.samples[index], r.samples[index+1]
-		fmt.Fprintf(table, "%d\t%.1f\t%.1f\t%d\t%.2f\t%d\t%d\t\n",
-			index-r.restartSecond, second.P50Ms, second.P99Ms, second.Goodput, max(end.cpuSeconds-start.cpuSeconds, 0), end.descriptorCount, end.residentBytes>>20)
+		fmt.Fprintf(table, "%d\t%.1f\t%.1f\t%d\t%.2f\t%d\t%d\t%.1f\t%.1f\t\n",
+			index-r.restartSecond, second.P50Ms, second.P99Ms, second.Goodput, max(end.cpuSeconds-start.cpuSeconds, 0), end.descriptorCount, end.residentBytes>>20,
+			end.loadSeconds-start.loadSeconds, end.stolenSeconds-start.stolenSeconds)
 		if second.P99Ms > maxRecoveredP99Ms {
 			recoverySeconds = max(index+1-r.restartSecond, 0)
 		}

@@ -119,9 +119,13 @@ func (s *scenario) runReport(ctx context.Context, report any, arguments ...any) 
 }
 
 func (s *scenario) runLoad(ctx context.Context, start time.Time, shard, historyPath string) error {
-	return s.runReport(ctx, new(struct{}), "load", "--json", "--rate", s.rate, "--clients", s.clientCount, "--signers", 2200, "--committees", 200,
-		"--duration", healthyDuration+s.outage+s.measure, "--timeout", callTimeout, "--warm-up", time.Second,
-		"--start-at", start.Unix(), "--shard", shard, "--history", historyPath)
+	arguments := []any{"load", "--json", "--rate", s.rate, "--clients", s.clientCount, "--signers", 2200, "--committees", 200,
+		"--duration", healthyDuration + s.outage + s.measure, "--timeout", callTimeout, "--warm-up", time.Second,
+		"--start-at", start.Unix(), "--shard", shard, "--history", historyPath}
+	for _, argument := range s.loadArguments {
+		arguments = append(arguments, argument)
+	}
+	return s.runReport(ctx, new(struct{}), arguments...)
 }
 
 // injectFault kills and restarts the nodes, and samples them at the end of each second.
@@ -130,7 +134,7 @@ func (s *scenario) injectFault(ctx context.Context, start time.Time, r *result) 
 		if err := loadgen.SleepUntil(ctx, start.Add(elapsed)); err != nil {
 			return err
 		}
-		sample, err := sampleNodes(s.nodes)
+		sample, err := takeSample(s.nodes, s.loadCPUs)
 		if err != nil {
 			return err
 		}

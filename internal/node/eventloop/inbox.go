@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"context"
+	"runtime"
 	"sync"
 
 	"github.com/wilhaven/qcmesh/internal/protocol"
@@ -93,4 +94,11 @@ func Call[T any](ctx context.Context, l *Loop, start func(v *protocol.Verifier, 
 	case <-ctx.Done():
 		return *new(T), ctx.Err()
 	}
+}
+
+// countHandshakePermits gives handshakes half of the threads, but both of two: after a restart,
+// most votes wait for a handshake. journal/decisions/group-restart.md has the measurements.
+func countHandshakePermits() int {
+	threadCount := runtime.GOMAXPROCS(0)
+	return max(threadCount/2, min(threadCount, 2))
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector/linkpool"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector/timing"
 )
 
@@ -47,4 +48,15 @@ func (c *Collector) askUnreachedOwners(a *attempt) {
 			c.askOwners(a, bitset.Only(slot), c.clock.IsDue(a.group.GetDialedAt(slot).Add(progressCheckInterval)))
 		}
 	}
+}
+
+// awaitsHandshakes reports whether a lacks a majority of votes only because of slow handshakes.
+func (a *attempt) awaitsHandshakes(pool *linkpool.Pool) bool {
+	owners, majority := a.voted, a.group.Layout.Majority()
+	for slot, link := range &a.awaited {
+		if link != nil && pool.IsDelayedByHandshake(link) {
+			owners |= bitset.Only(slot)
+		}
+	}
+	return a.voted.Count() < majority && owners.Count() >= majority
 }

@@ -73,6 +73,33 @@ func TestPauseEndsWhenAMajorityOfSlowHandshakesCompletes(t *testing.T) {
 	h.requireReason(call, certificate.ReasonQuorumMet)
 }
 
+func TestCallIsNotRepeatedWhileItsHandshakesAreSlow(t *testing.T) {
+	for name, isStalled := range map[string]bool{"busy verifiers": false, "lost packets": true} {
+		t.Run(name, func(t *testing.T) {
+			h := connectHarness(t, 6)
+			for _, link := range h.Connect(0) {
+				h.HandleClose(link, syscall.EPIPE)
+			}
+			call := h.startCall(true, time.Minute)
+			dials := h.takeRequests()
+			for elapsed := time.Duration(0); elapsed < 3*AttemptTimeout; elapsed += progressCheckInterval {
+				if isStalled {
+					h.stalledLinks = h.links
+				}
+				h.advanceTime(progressCheckInterval)
+			}
+			require.Equal(t, "the call was repeated", call.retryCount > 0, isStalled)
+			if !isStalled {
+				require.Equal(t, "further requests for votes", len(selectRequests[*clientwire.VoteRequest](h.takeRequests())), 0)
+				h.connectLinks(dials[:4])
+				h.advanceTime(2 * progressCheckInterval)
+				h.endorse(dials[:4], clientwire.LoadNormal)
+				h.requireReason(call, certificate.ReasonQuorumMet)
+			}
+		})
+	}
+}
+
 func TestLinkOfACallWithAnEndpointClosesWhenIdle(t *testing.T) {
 	h := newConnectedHarness(t)
 	voteLinks := h.Connect(0)

@@ -6,7 +6,7 @@ import (
 )
 
 // groupDials keeps the redials after an outage from delaying the requests of the whole process.
-var groupDials = NewHandshakeLimiter(func(context.Context) error {
+var groupDials = NewHandshakeLimiter(max(runtime.GOMAXPROCS(0)/2, 1), func(context.Context) error {
 	runtime.Gosched()
 	return nil
 })

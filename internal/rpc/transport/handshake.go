@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"hash/maphash"
 	"net"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -52,11 +51,11 @@ type HandshakeLimiter struct {
 	usedTime atomic.Int64
 }
 
-// NewHandshakeLimiter returns a limiter that uses at most half of the threads. After each
+// NewHandshakeLimiter returns a limiter for permitCount computations at a time. After each
 // handshakeTimeSlice it calls yield, which waits until more urgent work has run.
-func NewHandshakeLimiter(yield func(context.Context) error) *HandshakeLimiter {
+func NewHandshakeLimiter(permitCount int, yield func(context.Context) error) *HandshakeLimiter {
 	l := &HandshakeLimiter{
-		permits: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))), entry: semaphore.NewWeighted(1), addressSeed: maphash.MakeSeed(), yield: yield,
+		permits: semaphore.NewWeighted(int64(permitCount)), entry: semaphore.NewWeighted(1), addressSeed: maphash.MakeSeed(), yield: yield,
 	}
 	for index := range l.addressEntries {
 		l.addressEntries[index] = semaphore.NewWeighted(1)

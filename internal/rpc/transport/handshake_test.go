@@ -12,8 +12,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
@@ -47,8 +45,7 @@ func (c namedConn) Write(data []byte) (int, error) {
 
 func newLimiterFixture() *limiterFixture {
 	f := &limiterFixture{errors: map[string]error{}}
-	f.HandshakeLimiter = NewHandshakeLimiter(func(context.Context) error { f.yieldCount++; return nil })
-	f.permits = semaphore.NewWeighted(1)
+	f.HandshakeLimiter = NewHandshakeLimiter(1, func(context.Context) error { f.yieldCount++; return nil })
 	f.permits.TryAcquire(1)
 	return f
 }

@@ -40,9 +40,9 @@ type Link struct {
 	openCount int
 	// activeAt is the time of the last reply, or of the request that ended an idle period.
 	activeAt time.Time
-	// openedAt is the start of the dial.
-	openedAt time.Time
-	pings    pingState
+	// openedAt is the start of the dial, and connectedAt the end of its handshake.
+	openedAt, connectedAt time.Time
+	pings                 pingState
 	// VotedAt is the time of the last vote. AddressCheckAt is the earliest for the next read of
 	// the verifier's addresses. Both belong to package lookup.
 	VotedAt, AddressCheckAt time.Time
@@ -81,6 +81,7 @@ func (p *Pool) HandleConnect(link *Link, node topology.NodeID, generation topolo
 	}
 	p.directory.MarkReached(node)
 	link.Node, link.keyGeneration, link.isConnected = node, generation, true
+	link.connectedAt = p.clock.Now()
 	link.pings.roundTrip = p.clock.Now().Sub(link.openedAt) / 2 // one each for TCP and TLS
 	return nil
 }

@@ -29,3 +29,12 @@ func (p *Pool) FindReconnectedGroup(link *Link) (id topology.GroupID, isFound bo
 	}
 	return g.ID, connectedCount >= g.Layout.Majority()
 }
+
+// IsDelayedByHandshake reports whether the verifier has had less than firstReplyTimeout to answer on link, because
+// it has not completed the handshake, although the network loses no packet.
+func (p *Pool) IsDelayedByHandshake(link *Link) bool {
+	if link.isConnected {
+		return !link.isClosed && !p.clock.IsDue(link.connectedAt.Add(firstReplyTimeout))
+	}
+	return !link.isClosed && !p.environment.IsStalled(link)
+}

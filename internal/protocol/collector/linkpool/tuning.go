@@ -8,6 +8,8 @@ const (
 	LinkTimeout = 10 * time.Second
 	// IdleTimeout closes the link of calls with an Endpoint.
 	IdleTimeout = 10 * time.Second
+	// firstReplyTimeout is the time for a reply after a slow handshake.
+	firstReplyTimeout = time.Second
 	// MinStallTime lets TCP repeat a lost segment twice before a progress check replaces its link.
 	MinStallTime = time.Second
 	// DescriptorReleaseDelay is the time for the driver to close a link's socket.
