@@ -77,6 +77,7 @@ func newRootCommand() *cobra.Command {
 		newExplainCommand(global),
 		newReceiptCommand(global),
 		newStatusCommand(global),
+		newConsoleCommand(global),
 		newRecordCommand(global),
 		newCommitteeCommand(global),
 		newSignerCommand(global),

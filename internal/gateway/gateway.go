@@ -19,6 +19,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/wilhaven/qcmesh/client"
+	"github.com/wilhaven/qcmesh/internal/base/endpoint"
 	"github.com/wilhaven/qcmesh/internal/base/logging"
 	"github.com/wilhaven/qcmesh/internal/node/api"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
@@ -115,7 +116,7 @@ func checkNotFromBrowser(r *http.Request) error {
 	if origin := r.Header.Get("Origin"); origin != "" {
 		return fmt.Errorf("header Origin is %.100q, expected none: the gateway does not serve web pages", origin)
 	}
-	if _, isLoopback := parseLoopbackHost((&url.URL{Host: r.Host}).Hostname()); !isLoopback {
+	if _, isLoopback := endpoint.ParseLoopbackHost((&url.URL{Host: r.Host}).Hostname()); !isLoopback {
 		return fmt.Errorf("header Host is %.100q, expected localhost or a loopback IP address", r.Host)
 	}
 	return nil

@@ -6,13 +6,14 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
-	"net/netip"
 	"os"
 	"strings"
 	"sync"
 	"syscall"
 
 	"github.com/gofrs/flock"
+
+	"github.com/wilhaven/qcmesh/internal/base/endpoint"
 
 	"github.com/wilhaven/qcmesh/internal/base/fileowner"
 )
@@ -37,7 +38,7 @@ func Listen(address string, trustsLocalUsers bool) (net.Listener, error) {
 	if err != nil || port == "" {
 		return nil, fmt.Errorf("listen address is %q, expected unix:PATH or a loopback HOST:PORT", address)
 	}
-	ip, isLoopback := parseLoopbackHost(host)
+	ip, isLoopback := endpoint.ParseLoopbackHost(host)
 	if !isLoopback {
 		return nil, fmt.Errorf("listen host is %q, expected localhost or a loopback IP address: the gateway has no TLS or authentication", host)
 	}
@@ -45,15 +46,6 @@ func Listen(address string, trustsLocalUsers bool) (net.Listener, error) {
 		return nil, fmt.Errorf("every local user can call or bind the port %s: %w", address, ErrOpenToLocalUsers)
 	}
 	return net.Listen("tcp", net.JoinHostPort(ip.String(), port))
-}
-
-// parseLoopbackHost uses no resolver, whose answer could be any address.
-func parseLoopbackHost(host string) (ip netip.Addr, isLoopback bool) {
-	if strings.EqualFold(host, "localhost") {
-		host = "127.0.0.1"
-	}
-	ip, err := netip.ParseAddr(host)
-	return ip, err == nil && ip.IsLoopback()
 }
 
 // lockedListener holds the lock on its socket's path until it is closed.

@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"errors"
+	"maps"
 	"runtime/debug"
+	"slices"
 	"syscall"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node/api"
 	"github.com/wilhaven/qcmesh/internal/protocol"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
@@ -64,9 +67,21 @@ func (s *server) GetStatus(ctx context.Context, request *qcmeshv1.GetStatusReque
 		RefuseCount:           s.verdicts.getCount(certificate.VerdictRefuse),
 		HoldCount:             s.verdicts.getCount(certificate.VerdictHold),
 		SyncCount:             stats.SyncCount,
+		ReasonCounts:          s.listReasonCounts(),
 	}
 	measureProcess(status.Usage)
 	return status, nil
+}
+
+func (s *server) listReasonCounts() (counts []*qcmeshv1.ReasonCount) {
+	for _, reason := range slices.Sorted(maps.Keys(api.VerdictByReason)) {
+		if voteCount, verdictCount := s.votes.counts[reason].Load(), s.verdicts.counts[reason].Load(); voteCount+verdictCount > 0 {
+			counts = append(counts, &qcmeshv1.ReasonCount{
+				Reason: qcmeshv1.Reason(reason), Verdict: qcmeshv1.Verdict(api.VerdictByReason[reason]), VoteCount: voteCount, VerdictCount: verdictCount,
+			})
+		}
+	}
+	return counts
 }
 
 func describeVerifier(v *protocol.Verifier) *qcmeshv1.GetStatusResponse {

@@ -101,6 +101,15 @@ func DescribeCommittees(state *RegistryView, name string) (*CommitteeList, error
 	return &CommitteeList{Committees: committees, OmittedEpochCount: epochCount - len(committees)}, nil
 }
 
+// DescribeEpoch describes one committee epoch.
+func DescribeEpoch(view *RegistryView, name EpochName) (Committee, error) {
+	epoch := view.FindEpoch(name.Committee, name.Epoch)
+	if epoch == nil {
+		return Committee{}, fmt.Errorf("epoch %d of committee %q is not registered", name.Epoch, name.Committee)
+	}
+	return describeCommittee(view, epoch), nil
+}
+
 // newCompactedFilter is much faster than State.FindEpoch for the many epochs of a long history.
 func newCompactedFilter(state *registry.State) func(EpochName) bool {
 	hasRecords := map[EpochName]bool{}

@@ -36,11 +36,16 @@ func (a *Admin) fetchRegistryViewWith(ctx context.Context, fetchState func(conte
 	if err := a.SaveProofs(proofs.Evidence); err != nil { // The report names their signers.
 		a.ReportProgress("warning: the journal lacks proofs: %v", err)
 	}
-	view := &RegistryView{State: state, isAccused: map[certificate.PublicKey]bool{}, proofs: proofs.Evidence}
+	return NewRegistryView(state, proofs.Evidence)
+}
+
+// NewRegistryView takes ownership of state. proofs is an evidence listing that preceded it.
+func NewRegistryView(state *registry.State, proofs []*qcmeshv1.Evidence) (*RegistryView, error) {
+	view := &RegistryView{State: state, isAccused: map[certificate.PublicKey]bool{}, proofs: proofs}
 	for _, proof := range state.ListEvidence() {
 		view.isAccused[proof.PublicKey] = true
 	}
-	for _, proof := range proofs.Evidence {
+	for _, proof := range proofs {
 		var publicKey certificate.PublicKey
 		if err := apiconvert.CopyField(publicKey[:], proof.PublicKey, "publicKey"); err != nil {
 			return nil, err
@@ -48,6 +53,18 @@ func (a *Admin) fetchRegistryViewWith(ctx context.Context, fetchState func(conte
 		view.isAccused[publicKey] = true
 	}
 	return view, nil
+}
+
+// ListLoggedProofs returns the proofs in the log of state, for a view without an evidence listing.
+func ListLoggedProofs(state *registry.State) (proofs []*qcmeshv1.Evidence) {
+	for _, logged := range state.ListEvidence() {
+		proof := apiconvert.EvidenceToProto(&logged.Evidence)
+		if proof.State = qcmeshv1.EvidenceState_EVIDENCE_STATE_PENDING; logged.Stored {
+			proof.State = qcmeshv1.EvidenceState_EVIDENCE_STATE_STORED
+		}
+		proofs = append(proofs, proof)
+	}
+	return proofs
 }
 
 // selectExcluded returns the members of epoch that are accused or revoked.

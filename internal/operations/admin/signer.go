@@ -97,16 +97,16 @@ func DescribeSigner(view *RegistryView, name string) (*SignerReport, error) {
 		return nil, err
 	}
 	graph := view.Lineage()
-	report := &SignerReport{LineageNode: describeLineageNode(view, node), Ancestors: []LineageNode{}, Descendants: []LineageNode{}}
+	report := &SignerReport{LineageNode: DescribeLineageNode(view, node), Ancestors: []LineageNode{}, Descendants: []LineageNode{}}
 	for _, ancestor := range slices.Backward(graph.ListAncestors([]lineage.Node{node})) {
 		if ancestor != node {
-			report.Ancestors = append(report.Ancestors, describeLineageNode(view, ancestor))
+			report.Ancestors = append(report.Ancestors, DescribeLineageNode(view, ancestor))
 		}
 	}
 	descendants := graph.ListDescendants([]lineage.Node{node})
 	for _, descendant := range descendants {
 		if _, isSigner := graph.GetPublicKey(descendant); isSigner && descendant != node {
-			report.Descendants = append(report.Descendants, describeLineageNode(view, descendant))
+			report.Descendants = append(report.Descendants, DescribeLineageNode(view, descendant))
 		}
 	}
 	slices.SortFunc(report.Descendants, func(a, b LineageNode) int { return cmp.Compare(a.ID, b.ID) })
@@ -116,7 +116,8 @@ func DescribeSigner(view *RegistryView, name string) (*SignerReport, error) {
 	return report, nil
 }
 
-func describeLineageNode(view *RegistryView, node lineage.Node) LineageNode {
+// DescribeLineageNode returns the status and the parents of a node of the lineage.
+func DescribeLineageNode(view *RegistryView, node lineage.Node) LineageNode {
 	graph, revocation := view.Lineage(), view.GetLineageRevocation(node)
 	described := LineageNode{ID: graph.GetID(node), Status: LineageActive, Parents: []string{}}
 	for parent := range graph.Parents(node) {
@@ -171,17 +172,29 @@ func describeSignerEpochs(view *RegistryView, isSelected map[certificate.PublicK
 func describeSignerProofs(view *RegistryView, isSelected map[certificate.PublicKey]bool) []SignerProof {
 	proofs := []SignerProof{}
 	for _, proof := range view.proofs {
-		if publicKey := certificate.PublicKey(proof.PublicKey); isSelected[publicKey] {
-			described := SignerProof{
-				EpochName: EpochName{Committee: proof.Committee, Epoch: proof.Epoch}, Round: proof.Round,
-				Stored: proof.State == qcmeshv1.EvidenceState_EVIDENCE_STATE_STORED,
-			}
-			described.Signer, _ = view.FindSignerID(publicKey)
-			for _, statement := range proof.Statements {
-				described.HeadDigests = append(described.HeadDigests, statement.HeadDigest)
-			}
-			proofs = append(proofs, described)
+		if isSelected[certificate.PublicKey(proof.PublicKey)] {
+			proofs = append(proofs, describeProof(view, proof))
 		}
 	}
 	return proofs
+}
+
+// DescribeProofs lists all proofs of equivocation, in the order of the evidence listing.
+func DescribeProofs(view *RegistryView) (proofs []SignerProof) {
+	for _, proof := range view.proofs {
+		proofs = append(proofs, describeProof(view, proof))
+	}
+	return proofs
+}
+
+func describeProof(view *RegistryView, proof *qcmeshv1.Evidence) SignerProof {
+	described := SignerProof{
+		EpochName: EpochName{Committee: proof.Committee, Epoch: proof.Epoch}, Round: proof.Round,
+		Stored: proof.State == qcmeshv1.EvidenceState_EVIDENCE_STATE_STORED,
+	}
+	described.Signer, _ = view.FindSignerID(certificate.PublicKey(proof.PublicKey))
+	for _, statement := range proof.Statements {
+		described.HeadDigests = append(described.HeadDigests, statement.HeadDigest)
+	}
+	return described
 }

@@ -3355,10 +3355,12 @@ type Usage struct {
 	PeerConnectionCount   uint32                 `protobuf:"varint,4,opt,name=peer_connection_count,json=peerConnectionCount,proto3" json:"peer_connection_count,omitempty"`
 	ClientConnectionCount uint32                 `protobuf:"varint,5,opt,name=client_connection_count,json=clientConnectionCount,proto3" json:"client_connection_count,omitempty"`
 	// Verdicts that this node gave as coordinator.
-	AcceptCount   uint64 `protobuf:"varint,6,opt,name=accept_count,json=acceptCount,proto3" json:"accept_count,omitempty"`
-	RefuseCount   uint64 `protobuf:"varint,7,opt,name=refuse_count,json=refuseCount,proto3" json:"refuse_count,omitempty"`
-	HoldCount     uint64 `protobuf:"varint,8,opt,name=hold_count,json=holdCount,proto3" json:"hold_count,omitempty"`
-	SyncCount     uint64 `protobuf:"varint,9,opt,name=sync_count,json=syncCount,proto3" json:"sync_count,omitempty"`
+	AcceptCount uint64 `protobuf:"varint,6,opt,name=accept_count,json=acceptCount,proto3" json:"accept_count,omitempty"`
+	RefuseCount uint64 `protobuf:"varint,7,opt,name=refuse_count,json=refuseCount,proto3" json:"refuse_count,omitempty"`
+	HoldCount   uint64 `protobuf:"varint,8,opt,name=hold_count,json=holdCount,proto3" json:"hold_count,omitempty"`
+	SyncCount   uint64 `protobuf:"varint,9,opt,name=sync_count,json=syncCount,proto3" json:"sync_count,omitempty"`
+	// The reasons that this node has given, in ascending order.
+	ReasonCounts  []*ReasonCount `protobuf:"bytes,10,rep,name=reason_counts,json=reasonCounts,proto3" json:"reason_counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3452,6 +3454,83 @@ func (x *Usage) GetHoldCount() uint64 {
 func (x *Usage) GetSyncCount() uint64 {
 	if x != nil {
 		return x.SyncCount
+	}
+	return 0
+}
+
+func (x *Usage) GetReasonCounts() []*ReasonCount {
+	if x != nil {
+		return x.ReasonCounts
+	}
+	return nil
+}
+
+type ReasonCount struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Reason  Reason                 `protobuf:"varint,1,opt,name=reason,proto3,enum=qcmesh.v1.Reason" json:"reason,omitempty"`
+	Verdict Verdict                `protobuf:"varint,2,opt,name=verdict,proto3,enum=qcmesh.v1.Verdict" json:"verdict,omitempty"`
+	// Votes and abstentions as one owner.
+	VoteCount uint64 `protobuf:"varint,3,opt,name=vote_count,json=voteCount,proto3" json:"vote_count,omitempty"`
+	// Verdicts as coordinator.
+	VerdictCount  uint64 `protobuf:"varint,4,opt,name=verdict_count,json=verdictCount,proto3" json:"verdict_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReasonCount) Reset() {
+	*x = ReasonCount{}
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReasonCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReasonCount) ProtoMessage() {}
+
+func (x *ReasonCount) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReasonCount.ProtoReflect.Descriptor instead.
+func (*ReasonCount) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *ReasonCount) GetReason() Reason {
+	if x != nil {
+		return x.Reason
+	}
+	return Reason_REASON_UNSPECIFIED
+}
+
+func (x *ReasonCount) GetVerdict() Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return Verdict_VERDICT_UNSPECIFIED
+}
+
+func (x *ReasonCount) GetVoteCount() uint64 {
+	if x != nil {
+		return x.VoteCount
+	}
+	return 0
+}
+
+func (x *ReasonCount) GetVerdictCount() uint64 {
+	if x != nil {
+		return x.VerdictCount
 	}
 	return 0
 }
@@ -3748,7 +3827,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\rKeyRevocation\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12,\n" +
 	"\x12min_key_generation\x18\x02 \x01(\x04R\x10minKeyGeneration\x12-\n" +
-	"\x12awaits_replacement\x18\x03 \x01(\bR\x11awaitsReplacement\"\xf6\x02\n" +
+	"\x12awaits_replacement\x18\x03 \x01(\bR\x11awaitsReplacement\"\xb3\x03\n" +
 	"\x05Usage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12%\n" +
@@ -3761,7 +3840,15 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"hold_count\x18\b \x01(\x04R\tholdCount\x12\x1d\n" +
 	"\n" +
-	"sync_count\x18\t \x01(\x04R\tsyncCount*\\\n" +
+	"sync_count\x18\t \x01(\x04R\tsyncCount\x12;\n" +
+	"\rreason_counts\x18\n" +
+	" \x03(\v2\x16.qcmesh.v1.ReasonCountR\freasonCounts\"\xaa\x01\n" +
+	"\vReasonCount\x12)\n" +
+	"\x06reason\x18\x01 \x01(\x0e2\x11.qcmesh.v1.ReasonR\x06reason\x12,\n" +
+	"\averdict\x18\x02 \x01(\x0e2\x12.qcmesh.v1.VerdictR\averdict\x12\x1d\n" +
+	"\n" +
+	"vote_count\x18\x03 \x01(\x04R\tvoteCount\x12#\n" +
+	"\rverdict_count\x18\x04 \x01(\x04R\fverdictCount*\\\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eVERDICT_ACCEPT\x10\x01\x12\x12\n" +
@@ -3815,7 +3902,7 @@ func file_qcmesh_v1_verifier_proto_rawDescGZIP() []byte {
 }
 
 var file_qcmesh_v1_verifier_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_qcmesh_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_qcmesh_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_qcmesh_v1_verifier_proto_goTypes = []any{
 	(Verdict)(0),                   // 0: qcmesh.v1.Verdict
 	(Reason)(0),                    // 1: qcmesh.v1.Reason
@@ -3860,6 +3947,7 @@ var file_qcmesh_v1_verifier_proto_goTypes = []any{
 	(*Observation)(nil),            // 40: qcmesh.v1.Observation
 	(*KeyRevocation)(nil),          // 41: qcmesh.v1.KeyRevocation
 	(*Usage)(nil),                  // 42: qcmesh.v1.Usage
+	(*ReasonCount)(nil),            // 43: qcmesh.v1.ReasonCount
 }
 var file_qcmesh_v1_verifier_proto_depIdxs = []int32{
 	4,  // 0: qcmesh.v1.Certificate.signatures:type_name -> qcmesh.v1.Signature
@@ -3894,27 +3982,30 @@ var file_qcmesh_v1_verifier_proto_depIdxs = []int32{
 	41, // 29: qcmesh.v1.GetStatusResponse.key_revocations:type_name -> qcmesh.v1.KeyRevocation
 	40, // 30: qcmesh.v1.GetStatusResponse.observations:type_name -> qcmesh.v1.Observation
 	36, // 31: qcmesh.v1.GetStatusResponse.registry_summary:type_name -> qcmesh.v1.RegistrySummary
-	7,  // 32: qcmesh.v1.VerifierService.Verify:input_type -> qcmesh.v1.VerifyRequest
-	13, // 33: qcmesh.v1.VerifierService.VerifyStream:input_type -> qcmesh.v1.VerifyStreamRequest
-	18, // 34: qcmesh.v1.VerifierService.ListEvidence:input_type -> qcmesh.v1.ListEvidenceRequest
-	22, // 35: qcmesh.v1.VerifierService.WatchEvidence:input_type -> qcmesh.v1.WatchEvidenceRequest
-	24, // 36: qcmesh.v1.VerifierService.GetRecord:input_type -> qcmesh.v1.GetRecordRequest
-	28, // 37: qcmesh.v1.VerifierService.GetTopology:input_type -> qcmesh.v1.GetTopologyRequest
-	32, // 38: qcmesh.v1.VerifierService.ExportRegistry:input_type -> qcmesh.v1.ExportRegistryRequest
-	35, // 39: qcmesh.v1.VerifierService.GetStatus:input_type -> qcmesh.v1.GetStatusRequest
-	8,  // 40: qcmesh.v1.VerifierService.Verify:output_type -> qcmesh.v1.VerifyResponse
-	14, // 41: qcmesh.v1.VerifierService.VerifyStream:output_type -> qcmesh.v1.VerifyStreamResponse
-	21, // 42: qcmesh.v1.VerifierService.ListEvidence:output_type -> qcmesh.v1.ListEvidenceResponse
-	23, // 43: qcmesh.v1.VerifierService.WatchEvidence:output_type -> qcmesh.v1.WatchEvidenceResponse
-	27, // 44: qcmesh.v1.VerifierService.GetRecord:output_type -> qcmesh.v1.GetRecordResponse
-	31, // 45: qcmesh.v1.VerifierService.GetTopology:output_type -> qcmesh.v1.GetTopologyResponse
-	33, // 46: qcmesh.v1.VerifierService.ExportRegistry:output_type -> qcmesh.v1.ExportRegistryResponse
-	39, // 47: qcmesh.v1.VerifierService.GetStatus:output_type -> qcmesh.v1.GetStatusResponse
-	40, // [40:48] is the sub-list for method output_type
-	32, // [32:40] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	43, // 32: qcmesh.v1.Usage.reason_counts:type_name -> qcmesh.v1.ReasonCount
+	1,  // 33: qcmesh.v1.ReasonCount.reason:type_name -> qcmesh.v1.Reason
+	0,  // 34: qcmesh.v1.ReasonCount.verdict:type_name -> qcmesh.v1.Verdict
+	7,  // 35: qcmesh.v1.VerifierService.Verify:input_type -> qcmesh.v1.VerifyRequest
+	13, // 36: qcmesh.v1.VerifierService.VerifyStream:input_type -> qcmesh.v1.VerifyStreamRequest
+	18, // 37: qcmesh.v1.VerifierService.ListEvidence:input_type -> qcmesh.v1.ListEvidenceRequest
+	22, // 38: qcmesh.v1.VerifierService.WatchEvidence:input_type -> qcmesh.v1.WatchEvidenceRequest
+	24, // 39: qcmesh.v1.VerifierService.GetRecord:input_type -> qcmesh.v1.GetRecordRequest
+	28, // 40: qcmesh.v1.VerifierService.GetTopology:input_type -> qcmesh.v1.GetTopologyRequest
+	32, // 41: qcmesh.v1.VerifierService.ExportRegistry:input_type -> qcmesh.v1.ExportRegistryRequest
+	35, // 42: qcmesh.v1.VerifierService.GetStatus:input_type -> qcmesh.v1.GetStatusRequest
+	8,  // 43: qcmesh.v1.VerifierService.Verify:output_type -> qcmesh.v1.VerifyResponse
+	14, // 44: qcmesh.v1.VerifierService.VerifyStream:output_type -> qcmesh.v1.VerifyStreamResponse
+	21, // 45: qcmesh.v1.VerifierService.ListEvidence:output_type -> qcmesh.v1.ListEvidenceResponse
+	23, // 46: qcmesh.v1.VerifierService.WatchEvidence:output_type -> qcmesh.v1.WatchEvidenceResponse
+	27, // 47: qcmesh.v1.VerifierService.GetRecord:output_type -> qcmesh.v1.GetRecordResponse
+	31, // 48: qcmesh.v1.VerifierService.GetTopology:output_type -> qcmesh.v1.GetTopologyResponse
+	33, // 49: qcmesh.v1.VerifierService.ExportRegistry:output_type -> qcmesh.v1.ExportRegistryResponse
+	39, // 50: qcmesh.v1.VerifierService.GetStatus:output_type -> qcmesh.v1.GetStatusResponse
+	43, // [43:51] is the sub-list for method output_type
+	35, // [35:43] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_qcmesh_v1_verifier_proto_init() }
@@ -3933,7 +4024,7 @@ func file_qcmesh_v1_verifier_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcmesh_v1_verifier_proto_rawDesc), len(file_qcmesh_v1_verifier_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,171 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+// reopenInterval is how often a Monitor reads the mesh directory again, for renewed certificates.
+const reopenInterval = 5 * time.Minute
+
+var errNoRegistryMajority = errors.New("group 0 has no ready majority")
+
+// Survey is one round of status requests. Its Status has no RegistrySummary.
+type Survey struct {
+	Mesh   string
+	Status *Status
+	// Counters has the nodes that answered, by ID.
+	Counters map[string]Counters
+}
+
+// Counters are the answers that a node has given since its process started.
+type Counters struct {
+	BootID     uint64
+	ReceivedAt time.Time
+	Reasons    []*qcmeshv1.ReasonCount
+}
+
+// Monitor reads a mesh repeatedly, and follows its addresses and the files of its directory.
+// One goroutine may call FetchSurvey while another calls FetchRegistry.
+type Monitor struct {
+	meshDirectory string
+	options       Options
+	latest        atomic.Pointer[surveyResult]
+
+	// These belong to FetchSurvey.
+	surveyor         *Admin
+	surveyorOpenedAt time.Time
+
+	// These belong to FetchRegistry. Unlike surveyor, reader has ruled out revoked nodes, as of address book readerBookVersion.
+	reader            *Admin
+	readerOpenedAt    time.Time
+	readerBookVersion uint64
+	state             *registry.State
+	view              *RegistryView
+	// finalCheckpoint is that of view if it is from a majority and has no pending proof, so that only a new entry or proof outdates it.
+	finalCheckpoint *registry.Checkpoint
+}
+
+type surveyResult struct {
+	admin   *Admin
+	replies []statusReply
+	status  *Status
+}
+
+// OpenMonitor needs the files that OpenStatusReader needs.
+func OpenMonitor(ctx context.Context, meshDirectory string, options Options) (*Monitor, error) {
+	surveyor, err := OpenStatusReader(ctx, meshDirectory, options)
+	if err != nil {
+		return nil, err
+	}
+	return &Monitor{meshDirectory: meshDirectory, options: options, surveyor: surveyor, surveyorOpenedAt: time.Now()}, nil
+}
+
+// FetchSurvey sends one request to each node.
+func (m *Monitor) FetchSurvey(ctx context.Context) *Survey {
+	if time.Since(m.surveyorOpenedAt) > reopenInterval {
+		m.reopenSurveyor(ctx)
+	}
+	current, replies, err := m.surveyor.surveyMesh(ctx)
+	m.surveyor = &Admin{Observer: *current, mesh: m.surveyor.mesh, identity: m.surveyor.identity, isReader: m.surveyor.isReader}
+	survey := &Survey{Mesh: m.surveyor.Mesh(), Status: current.summarizeMesh(replies), Counters: map[string]Counters{}}
+	if survey.Status.Notes = current.listRollbackNotes(replies); err != nil {
+		survey.Status.AddressBookError = err.Error()
+	}
+	for _, reply := range replies {
+		if reply.err == nil {
+			survey.Counters[reply.node.String()] = Counters{reply.response.BootId, reply.receivedAt, reply.response.Usage.GetReasonCounts()}
+		}
+	}
+	m.latest.Store(&surveyResult{m.surveyor, replies, survey.Status})
+	return survey
+}
+
+func (m *Monitor) reopenSurveyor(ctx context.Context) {
+	m.surveyorOpenedAt = time.Now()
+	opened, err := OpenStatusReader(ctx, m.meshDirectory, m.options)
+	if err != nil {
+		m.options.ReportProgress("warning: the earlier files stay in use: %v", err)
+		return
+	}
+	m.surveyor.Close()
+	m.surveyor = opened
+}
+
+// FetchRegistry returns the registry, and an error unless a majority of the registry group has just confirmed it.
+// With an error, the view is the last one, or one node's, or nil. While nothing changes, it returns the same
+// view, which the Monitor never reads or modifies. A FetchSurvey must have returned before the first call.
+func (m *Monitor) FetchRegistry(ctx context.Context) (*RegistryView, error) {
+	latest := m.latest.Load()
+	if latest.status.HasMajority(topology.RegistryGroup) {
+		err := m.updateView(ctx, latest)
+		return m.view, err
+	}
+	if m.view == nil {
+		available, err := latest.admin.fetchAvailableLog(ctx, latest.replies, latest.admin.fetchState)
+		if err != nil {
+			return nil, err
+		}
+		if available.State != nil {
+			if m.view, err = NewRegistryView(available.State, ListLoggedProofs(available.State)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return m.view, errNoRegistryMajority
+}
+
+func (m *Monitor) updateView(ctx context.Context, latest *surveyResult) (err error) {
+	if time.Since(m.readerOpenedAt) > reopenInterval || m.readerBookVersion != latest.admin.book.version {
+		opened, err := OpenReader(ctx, m.meshDirectory, m.options)
+		if err != nil {
+			return err
+		}
+		if m.reader != nil {
+			m.reader.Close()
+		}
+		m.reader, m.readerOpenedAt, m.readerBookVersion = opened, time.Now(), latest.admin.book.version
+	}
+	if err := m.syncState(ctx); err != nil {
+		return err
+	}
+	if m.finalCheckpoint != nil && *m.finalCheckpoint == m.state.Checkpoint() && latest.status.PendingEvidenceCount == 0 {
+		return nil
+	}
+	view, err := m.reader.fetchRegistryViewWith(ctx, func(ctx context.Context) (*registry.State, error) {
+		if err := m.syncState(ctx); err != nil {
+			return nil, err
+		}
+		return registry.LoadSnapshot(m.reader.mesh.Genesis, m.state.AppendSnapshot(nil))
+	})
+	if err != nil {
+		return err
+	}
+	m.view, m.finalCheckpoint = view, new(view.Checkpoint())
+	if slices.ContainsFunc(view.proofs, func(proof *qcmeshv1.Evidence) bool {
+		return proof.State != qcmeshv1.EvidenceState_EVIDENCE_STATE_STORED
+	}) {
+		m.finalCheckpoint = nil
+	}
+	return nil
+}
+
+// syncState reads only the new entries. After a failure it starts over, because a restore may have replaced the log.
+func (m *Monitor) syncState(ctx context.Context) (err error) {
+	if m.state == nil {
+		m.state, err = m.reader.fetchState(ctx)
+	} else {
+		err = m.reader.syncRegistry(ctx, m.state)
+	}
+	if err != nil {
+		m.state = nil
+	}
+	return err
+}
