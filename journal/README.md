@@ -134,6 +134,7 @@ Bugs:
 
 Decisions:
 
+- [A web console](decisions/console.md)
 - [Explaining a certificate, and diagnosing an outage](decisions/explain-and-outage-diagnosis.md)
 - [Root, fresh volumes, HAProxy and `load` on a mesh in use](decisions/ordinary-mistakes.md)
 - [Peers are admitted by an allow list](decisions/allow-list.md)

@@ -64,7 +64,7 @@ func TestConsoleFollowsTheMeshThroughAnOutageOfGroup0(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 12)
 	committee, auditorDirectory := mesh.RegisterCommittee("eur"), t.TempDir()
-	mesh.RunCommand(0, "identity", "issue", "auditor/console", "--output", filepath.Join(auditorDirectory, "client"))
+	mesh.RunCommand(exitSuccess, "identity", "issue", "auditor/console", "--output", filepath.Join(auditorDirectory, "client"))
 	console := startConsole(t, auditorDirectory)
 	console.waitForValue("committees", "rows.0.[committee,state,attainableWeight]", `["eur","active",11]`)
 	console.waitForValue("mesh", "[status.readyCount,total.votes.accept]", "[12,0]")
@@ -102,7 +102,8 @@ func TestConsoleShowsTheLogThatARestoreHasReplaced(t *testing.T) {
 	console := startConsole(t, mesh.Directory)
 	console.waitForValue("committees", "rows.#.state", `["active","active"]`)
 	rollBack()
-	mesh.RunCommand(0, "restore", "--group", "0", "--yes")
+	waitForRecoveryState(t, mesh, "qcmesh restore", mesh.ListOwners(0)...)
+	mesh.RunCommand(exitSuccess, "restore")
 	console.waitForValue("committees?state=sealed", "rows.#.committee", `["eur","usd"]`)
 	console.waitForValue("summary", "registry.isStale", "false")
 }

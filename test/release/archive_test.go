@@ -38,4 +38,9 @@ func TestEveryLinkInTheReleaseArchiveResolves(t *testing.T) {
 	if linkCount == 0 {
 		t.Fatal("the archive has no link")
 	}
+	notices, err := os.ReadFile(filepath.Join(directory, "THIRD_PARTY_NOTICES.txt"))
+	meshtest.RequireNoError(t, err)
+	for _, fragment := range []string{"The Cytoscape Consortium", "Chris Pettitt", "github.com/spf13/cobra", "Apache License"} {
+		requireContains(t, string(notices), fragment)
+	}
 }
