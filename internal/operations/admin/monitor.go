@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -38,6 +39,8 @@ type Monitor struct {
 	meshDirectory string
 	options       Options
 	latest        atomic.Pointer[surveyResult]
+	// cancelUpdate ends the latest majority read of the registry.
+	cancelUpdate atomic.Pointer[context.CancelCauseFunc]
 
 	// These belong to FetchSurvey.
 	surveyor         *Admin
@@ -85,6 +88,9 @@ func (m *Monitor) FetchSurvey(ctx context.Context) *Survey {
 		}
 	}
 	m.latest.Store(&surveyResult{m.surveyor, replies, survey.Status})
+	if cancel := m.cancelUpdate.Load(); cancel != nil && !survey.Status.HasMajority(topology.RegistryGroup) {
+		(*cancel)(errNoRegistryMajority)
+	}
 	return survey
 }
 
@@ -105,8 +111,13 @@ func (m *Monitor) reopenSurveyor(ctx context.Context) {
 func (m *Monitor) FetchRegistry(ctx context.Context) (*RegistryView, error) {
 	latest := m.latest.Load()
 	if latest.status.HasMajority(topology.RegistryGroup) {
-		err := m.updateView(ctx, latest)
-		return m.view, err
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		m.cancelUpdate.Store(&cancel)
+		if err := m.updateView(ctx, latest); err != nil {
+			return m.view, cmp.Or(context.Cause(ctx), err)
+		}
+		return m.view, nil
 	}
 	if m.view == nil {
 		available, err := latest.admin.fetchAvailableLog(ctx, latest.replies, latest.admin.fetchState)

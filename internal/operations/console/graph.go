@@ -13,7 +13,7 @@ import (
 // These bound a drawing, so that its labels stay legible and its layout quick, whatever the registry's size.
 const (
 	signersPerDrawing = 12
-	maxDrawnEpochs    = 12
+	maxDrawnEpochs    = 16
 	// maxDrawnParents applies to the focus, and maxDrawnMemberParents to each member of a committee.
 	maxDrawnParents       = 6
 	maxDrawnMemberParents = 2
@@ -52,6 +52,7 @@ type drawing struct {
 
 	index *registryIndex
 	nodes []lineage.Node
+	paths [][]lineage.Node
 }
 
 func (d *drawing) addNode(node lineage.Node) {
@@ -67,15 +68,13 @@ func (d *drawing) addEdge(added edge) {
 	}
 }
 
-// addPath draws both ends of path, which starts at the ancestor, and the parent of its last node. One edge replaces the others.
+// addPath draws both ends of path, which starts at the ancestor, and the parent of its last node.
 func (d *drawing) addPath(path []lineage.Node) {
-	const maxWholeLength = 4
-	if omittedCount := len(path) - 3; len(path) > maxWholeLength {
-		path = slices.Concat(path[:1], path[len(path)-2:])
-		d.addEdge(edge{d.index.nodes[path[0]].ID, d.index.nodes[path[1]].ID, omittedCount})
-	}
-	for _, node := range path {
-		d.addNode(node)
+	d.paths = append(d.paths, path)
+	for index, node := range path {
+		if index == 0 || index >= len(path)-2 {
+			d.addNode(node)
+		}
 	}
 }
 
@@ -86,8 +85,19 @@ func (d *drawing) addParents(child lineage.Node, limit int) {
 	}
 }
 
-// addParentEdges draws every edge between two drawn nodes.
-func (d *drawing) addParentEdges() {
+// addLineageEdges draws every edge between two drawn nodes, and one for each undrawn section of a path.
+func (d *drawing) addLineageEdges() {
+	for _, path := range d.paths {
+		start := 0
+		for index, node := range path {
+			if slices.Contains(d.nodes, node) {
+				if omittedCount := index - start - 1; omittedCount > 0 {
+					d.addEdge(edge{d.index.nodes[path[start]].ID, d.index.nodes[node].ID, omittedCount})
+				}
+				start = index
+			}
+		}
+	}
 	for _, child := range d.nodes {
 		for parent := range d.index.view.Lineage().Parents(child) {
 			if slices.Contains(d.nodes, parent) {
@@ -172,29 +182,44 @@ func (x *registryIndex) describeLineage(name string, signerOffset, epochOffset i
 		Drawing: result, Focus: x.nodes[focus], AncestorCount: len(signer.Ancestors), Parents: selectPage(signer.Parents, 0, pageSize),
 		Signers: result.addDescendants(focus, signerOffset), ProofCount: len(signer.Proofs),
 	}
-	result.addParentEdges()
+	result.addLineageEdges()
 
-	isEndangered := func(epoch admin.SignerEpoch) bool {
-		return epoch.State == admin.CommitteeActive && epoch.WeightIfRevoked < epoch.Threshold
-	}
-	slices.SortStableFunc(signer.Epochs, func(a, b admin.SignerEpoch) int {
-		return cmp.Or(cmp.Compare(committeeRanks[a.State], committeeRanks[b.State]), cmp.Compare(a.WeightIfRevoked-a.Threshold, b.WeightIfRevoked-b.Threshold))
+	slices.SortFunc(signer.Epochs, func(a, b admin.SignerEpoch) int {
+		return cmp.Or(cmp.Compare(committeeRanks[a.State], committeeRanks[b.State]), cmp.Compare(a.WeightIfRevoked-a.Threshold, b.WeightIfRevoked-b.Threshold),
+			cmp.Compare(a.Committee, b.Committee), cmp.Compare(b.Epoch, a.Epoch))
 	})
-	drawnCount := 0
 	for _, epoch := range signer.Epochs {
-		if isEndangered(epoch) {
+		if epoch.State == admin.CommitteeActive && epoch.WeightIfRevoked < epoch.Threshold {
 			report.EndangeredEpochCount++
 		}
-		memberIDs := slices.DeleteFunc(listMemberIDs(epoch.Members), func(id string) bool { return !slices.Contains(report.Signers.Rows, id) })
-		if len(memberIDs) > 0 && drawnCount == maxDrawnEpochs {
-			report.UndrawnEpochCount++
+	}
+	report.UndrawnEpochCount, report.Epochs = result.addEpochs(signer.Epochs, report.Signers.Rows), selectPage(signer.Epochs, epochOffset, pageSize)
+	return report, nil
+}
+
+// addEpochs draws the first of epochs for each of signerIDs, so that no member appears to have none, and then others up to maxDrawnEpochs.
+func (d *drawing) addEpochs(epochs []admin.SignerEpoch, signerIDs []string) (undrawnCount int) {
+	listDrawnMembers := func(epoch admin.SignerEpoch) []string {
+		return slices.DeleteFunc(listMemberIDs(epoch.Members), func(id string) bool { return !slices.Contains(signerIDs, id) })
+	}
+	var first, others []admin.SignerEpoch
+	hasEpoch := map[string]bool{}
+	for _, epoch := range epochs {
+		memberIDs := listDrawnMembers(epoch)
+		if slices.ContainsFunc(memberIDs, func(id string) bool { return !hasEpoch[id] }) {
+			first = append(first, epoch)
 		} else if len(memberIDs) > 0 {
-			result.addEpoch(epoch.EpochName, epoch.State, memberIDs)
-			drawnCount++
+			others = append(others, epoch)
+		}
+		for _, id := range memberIDs {
+			hasEpoch[id] = true
 		}
 	}
-	report.Epochs = selectPage(signer.Epochs, epochOffset, pageSize)
-	return report, nil
+	all := slices.Concat(first, others)
+	for _, epoch := range all[:min(len(all), maxDrawnEpochs)] {
+		d.addEpoch(epoch.EpochName, epoch.State, listDrawnMembers(epoch))
+	}
+	return max(len(all)-maxDrawnEpochs, 0)
 }
 
 // addAncestors draws the parents of focus, its nearest ancestors that have no parent, and the revoked one, if any.
@@ -285,7 +310,7 @@ func (x *registryIndex) describeCommittee(name admin.EpochName) (*committeeRepor
 			result.addParents(member, maxDrawnMemberParents)
 		}
 	}
-	result.addParentEdges()
+	result.addLineageEdges()
 	result.addEpoch(name, committee.State, listMemberIDs(committee.Members))
 	result.Vertices[len(result.Vertices)-1].IsFocus = true
 	return &committeeReport{result, committee}, nil

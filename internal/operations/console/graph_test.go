@@ -50,6 +50,19 @@ func TestDrawingLeadsFromAnAncestorToSignersAndCommittees(t *testing.T) {
 	})
 }
 
+func TestDrawingHasAnEpochOfEachSignerBeforeFurtherOnes(t *testing.T) {
+	update := new(registry.Update)
+	for number := range uint64(maxDrawnEpochs + 4) {
+		update.Committees = append(update.Committees, registry.Committee{Name: "a", Epoch: number + 1, Threshold: 1, Members: []string{"bank-00/approver"}})
+	}
+	update.Lineage = []registry.Declaration{{ID: "clone", Parents: []string{"snapshot/0412"}, PublicKey: registrytest.DeriveFakeKey("clone")}}
+	update.Committees = append(update.Committees, registry.Committee{Name: "z", Epoch: 1, Threshold: 1, Members: []string{"clone"}})
+	report, err := newRegistryIndex(newView(t, update)).describeLineage("snapshot/0412", 0, 0)
+	require.NoError(t, err)
+	require.Equal(t, "presence of the clone's epoch", slices.Contains(report.Drawing.Edges, edge{Source: "clone", Target: "z 1"}), true)
+	require.Equal(t, "undrawn, endangered and total epoch counts", []int{report.UndrawnEpochCount, report.EndangeredEpochCount, report.Epochs.Total}, []int{6, 21, 22})
+}
+
 // requireTrueDrawing requires that every edge is a path of its stated length or a membership, and that every vertex is connected to the focus.
 func requireTrueDrawing(t *testing.T, view *admin.RegistryView, actual *drawing) {
 	t.Helper()

@@ -10,7 +10,7 @@ import dagreLayout from './third_party/cytoscape-dagre-4.1.0.mjs';
 
 cytoscape.use(dagreLayout);
 
-const MAX_LABEL_LENGTH = 36;
+const [MAX_LABEL_LENGTH, MIN_OMITTED_PREFIX_LENGTH] = [36, 8];
 const [FONT_SIZE, PADDING, MAX_FIT_ZOOM, ZOOM_STEP] = [13, 24, 1.1, 1.3];
 const [MIN_HEIGHT, MAX_HEIGHT] = [320, 1100];
 
@@ -50,10 +50,21 @@ function buildStyle() {
   ];
 }
 
+/** Returns the longest prefix of all names that ends in a slash. */
+function findCommonPrefix(names) {
+  let prefix = names[0].replace(/[^/]*$/, '');
+  while (!names.every((name) => name.startsWith(prefix))) prefix = prefix.replace(/[^/]*\/$/, '');
+  return prefix;
+}
+
 function buildElements({ vertices, edges }) {
   const context = document.createElement('canvas').getContext('2d');
   context.font = `600 ${FONT_SIZE}px ${getStyleValue('font-family')}`;
-  const shortenName = (name) => (name.length > MAX_LABEL_LENGTH ? `${name.slice(0, MAX_LABEL_LENGTH / 2)}…${name.slice(1 - MAX_LABEL_LENGTH / 2)}` : name);
+  const prefixLength = findCommonPrefix(vertices.map((vertex) => vertex.id)).length;
+  const shortenName = (fullName) => {
+    const name = prefixLength >= MIN_OMITTED_PREFIX_LENGTH ? `…/${fullName.slice(prefixLength)}` : fullName;
+    return name.length > MAX_LABEL_LENGTH ? `${name.slice(0, MAX_LABEL_LENGTH / 2)}…${name.slice(1 - MAX_LABEL_LENGTH / 2)}` : name;
+  };
   // Indexes serve as IDs, because the libraries keep IDs in plain objects, where a name such as __proto__ is special.
   const ids = new Map(vertices.map((vertex, index) => [vertex.id, `v${index}`]));
   return [
@@ -109,7 +120,7 @@ function createGraphCard() {
       container: canvas, elements: buildElements(drawing), style: buildStyle(), layout: { name: 'preset' },
       autoungrabify: true, autounselectify: true, userZoomingEnabled: false, // The wheel scrolls the page.
     });
-    graph.layout({ name: 'dagre', rankDir: 'LR', nodeSep: 10, edgeSep: 16, rankSep: 110, useDagreEdgeControlPoints: true, fit: false }).run();
+    graph.layout({ name: 'dagre', rankDir: 'LR', nodeSep: 10, edgeSep: 16, rankSep: 100, useDagreEdgeControlPoints: true, fit: false }).run();
     graph.batch(() => graph.edges().forEach(curveEdge));
     const bounds = graph.nodes().boundingBox();
     const zoom = Math.min((canvas.clientWidth - 2 * PADDING) / bounds.w, MAX_FIT_ZOOM);

@@ -74,7 +74,7 @@ function listProblems(status) {
     nodes.every((node) => node.error) && ['critical', `No node answers this console. ${nodes[0].id}: ${nodes[0].error}`],
     status.registry === 'split-view' && ['critical', 'Two nodes have different registry logs.'],
     status.addressBookError && ['critical', `Groups may be missing: ${status.addressBookError}.`],
-    describeGroups('critical', listGroupIDs((group) => group.health === 'unavailable'), 'no ready majority, so every request there holds.'),
+    describeGroups('critical', listGroupIDs((group) => group.health === 'unavailable'), 'no ready majority answers, so requests there hold.'),
     ...status.groups.filter((group) => group.advice).slice(0, MAX_LISTED_COUNT).map((group) => ['critical', `Group ${group.id} waits for an operator: ${group.advice}.`]),
     ...lostSites.slice(0, MAX_LISTED_COUNT).map((site) => ['critical', `Site ${site}: no node answers.`]),
     describeGroups('warning', listGroupIDs((group) => group.health !== 'unavailable' && group.toleratedFailureCount === 0), 'one more failure can stop decisions.'),
@@ -113,7 +113,8 @@ function createGroupDetails(group) {
   const formatBytes = (byteCount) => `${(byteCount / 2 ** 30).toFixed(1)} GiB`;
   return [
     createElement('h3', {}, `Group ${group.id}`, createBadge(group.health),
-      createElement('span', { class: 'muted' }, `${group.readyCount} of ${group.nodes.length} ready; tolerates ${formatQuantity(group.toleratedFailureCount, 'more failure')}`)),
+      createElement('span', { class: 'muted' }, `${group.readyCount} of ${group.nodes.length} ready`,
+        group.health !== 'unavailable' && `; tolerates ${formatQuantity(group.toleratedFailureCount, 'more failure')}`)),
     createTable([
       ['Node', (node) => node.id],
       ['State', (node) => createBadge(getNodeState(node))],
