@@ -17,7 +17,7 @@ func newConsoleCommand(global *globalOptions) *cobra.Command {
 		Use:   "console",
 		Short: "Serve read-only web pages: groups, rates, committees, evidence and lineage",
 		Long: "Serve read-only web pages on a loopback port, until SIGINT or SIGTERM, and print their URL. The URL has\n" +
-			"a secret token that changes at each start. It needs admin/, or an auditor's identity in client/.",
+			"a secret token that changes at each start.",
 		Args: cobra.NoArgs,
 	}
 	command.Flags().StringVar(&address, "listen", "localhost:0", "loopback `address` to listen on, as HOST:PORT; port 0 selects a free one")

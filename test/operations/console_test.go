@@ -63,8 +63,9 @@ func (c *runningConsole) waitForValue(path, query, expected string) {
 func TestConsoleFollowsTheMeshThroughAnOutageOfGroup0(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 12)
-	committee, auditorDirectory := mesh.RegisterCommittee("eur"), t.TempDir()
+	committee, auditorDirectory, clientDirectory := mesh.RegisterCommittee("eur"), t.TempDir(), t.TempDir()
 	mesh.RunCommand(exitSuccess, "identity", "issue", "auditor/console", "--output", filepath.Join(auditorDirectory, "client"))
+	mesh.RunCommand(exitSuccess, "identity", "issue", "client/console", "--output", filepath.Join(clientDirectory, "client"))
 	console := startConsole(t, auditorDirectory)
 	console.waitForValue("committees", "rows.0.[committee,state,attainableWeight]", `["eur","active",11]`)
 	console.waitForValue("mesh", "[status.readyCount,total.votes.accept]", "[12,0]")
@@ -83,7 +84,7 @@ func TestConsoleFollowsTheMeshThroughAnOutageOfGroup0(t *testing.T) {
 	mesh.KillNodes(stopped...)
 	console.waitForValue("mesh", "status.groups.#.health", `["unavailable","healthy"]`)
 	console.waitForValue("summary", "[registry.isStale,registry.error,counts.proofCount]", `[true,"group 0 has no ready majority",3]`)
-	late := startConsole(t, mesh.Directory)
+	late := startConsole(t, clientDirectory)
 	late.waitForValue("summary", "[registry.isStale,registry.updatedAt,counts.committeeCount]", "[true,1]")
 
 	mesh.StartNodes(stopped...)

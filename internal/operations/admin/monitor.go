@@ -62,7 +62,12 @@ type surveyResult struct {
 	status  *Status
 }
 
-// OpenMonitor needs the files that OpenStatusReader needs.
+// withObserver returns a copy of a that has the addresses and the connections of observer.
+func (a *Admin) withObserver(observer *Observer) *Admin {
+	return &Admin{Observer: *observer, mesh: a.mesh, identity: a.identity, isReader: a.isReader, isClient: a.isClient}
+}
+
+// OpenMonitor works with any identity. Without an admin directory, a node must answer.
 func OpenMonitor(ctx context.Context, meshDirectory string, options Options) (*Monitor, error) {
 	surveyor, err := OpenStatusReader(ctx, meshDirectory, options)
 	if err != nil {
@@ -77,7 +82,7 @@ func (m *Monitor) FetchSurvey(ctx context.Context) *Survey {
 		m.reopenSurveyor(ctx)
 	}
 	current, replies, err := m.surveyor.surveyMesh(ctx)
-	m.surveyor = &Admin{Observer: *current, mesh: m.surveyor.mesh, identity: m.surveyor.identity, isReader: m.surveyor.isReader}
+	m.surveyor = m.surveyor.withObserver(current)
 	survey := &Survey{Mesh: m.surveyor.Mesh(), Status: current.summarizeMesh(replies), Counters: map[string]Counters{}}
 	if survey.Status.Notes = current.listRollbackNotes(replies); err != nil {
 		survey.Status.AddressBookError = err.Error()
@@ -135,14 +140,14 @@ func (m *Monitor) FetchRegistry(ctx context.Context) (*RegistryView, error) {
 
 func (m *Monitor) updateView(ctx context.Context, latest *surveyResult) (err error) {
 	if time.Since(m.readerOpenedAt) > reopenInterval || m.readerBookVersion != latest.admin.book.version {
-		opened, err := OpenReader(ctx, m.meshDirectory, m.options)
+		observer, err := OpenObserver(ctx, m.meshDirectory, m.options)
 		if err != nil {
 			return err
 		}
 		if m.reader != nil {
 			m.reader.Close()
 		}
-		m.reader, m.readerOpenedAt, m.readerBookVersion = opened, time.Now(), latest.admin.book.version
+		m.reader, m.readerOpenedAt, m.readerBookVersion = latest.admin.withObserver(observer), time.Now(), latest.admin.book.version
 	}
 	if err := m.syncState(ctx); err != nil {
 		return err
