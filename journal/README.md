@@ -92,6 +92,7 @@ Decisions:
 - [Hedging, retries and overload](decisions/hedging-and-overload.md)
 - [Ten thousand clients per verifier](decisions/client-connections.md)
 - [Session tickets](decisions/session-tickets.md)
+- [A group's restart with 10,000 clients](decisions/group-restart.md)
 - [One overload policy](decisions/isolation.md)
 - [Who owns the Go client's state](decisions/collector-ownership.md)
 - [Lost packets while a site is down](decisions/lost-packets.md)
