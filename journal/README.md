@@ -92,6 +92,7 @@ Decisions:
 - [Hedging, retries and overload](decisions/hedging-and-overload.md)
 - [Ten thousand clients per verifier](decisions/client-connections.md)
 - [Session tickets](decisions/session-tickets.md)
+- [A group's restart with 10,000 clients](decisions/group-restart.md)
 - [One overload policy](decisions/isolation.md)
 - [Who owns the Go client's state](decisions/collector-ownership.md)
 - [Lost packets while a site is down](decisions/lost-packets.md)
@@ -134,6 +135,7 @@ Bugs:
 
 Decisions:
 
+- [A web console](decisions/console.md)
 - [Explaining a certificate, and diagnosing an outage](decisions/explain-and-outage-diagnosis.md)
 - [Root, fresh volumes, HAProxy and `load` on a mesh in use](decisions/ordinary-mistakes.md)
 - [Peers are admitted by an allow list](decisions/allow-list.md)
