@@ -6,6 +6,10 @@
 // entries before the index checkpoint are in immutable files sorted by key (run), which a background
 // goroutine merges. Open replays the log from the index checkpoint.
 //
+// Each run indexes one range of the log. Once that range is large, the run is a partition, and is never
+// merged with younger runs. So a prune or a salvage concerns only the runs of its own segments. An entry
+// stays in its run until the log has lost its record and the run is rewritten; meanwhile lookups skip it.
+//
 // # Files
 //
 // The data directory has:
@@ -13,7 +17,9 @@
 //	MANIFEST       format version, store ID, log version, origin, index checkpoint, pruned ranges, and the list of files
 //	BASE-SALT.log  a segment: the log from position BASE
 //	SALT.run       a run
-//	CORRUPT        an empty marker that makes the next Open salvage
+//	ID-HASH.filter a cache: the Bloom filter of a group of runs in which many lookups find nothing
+//	FILE.CORRUPT   an empty marker that makes the next Open salvage the segment or run FILE
+//	CORRUPT        the same for all files
 //
 // The journal directory has RANDOM.journal, which is renamed by Open, Close and each checkpoint. A
 // journal that does not match the log stays beside a new one until ReleaseJournal.
@@ -57,14 +63,21 @@
 //
 // # Runs
 //
-// A run is a sequence of partitions of 8,192 entries (the last may have fewer) and a footer:
+// A run is a sequence of sections of 8,192 entries (the last may have fewer) and a footer:
 //
-//	partition     leaf blocks | fence block | filter blocks
+//	section       leaf blocks | fence block | filter blocks
 //	leaf block    up to 64 of: space (4) | round (8) | value length (4) | fingerprint (8) | position (8)
 //	fence block   the first key (12) of each leaf block
 //	filter block  a 480-bit Bloom filter; one block per 40 entries, selected by the key's hash
-//	footer block  the first key (12) of each partition, then per space:
-//	              space (4) | lowest round (8) | highest round (8) | bitmap of the 64 highest rounds (8)
+//	footer block  the first key (12) of each section | a row per space
+//	row           space (4) | lowest round (8) | highest round (8) | bitmap of the 64 highest rounds (8) |
+//	              entries through this space (8) | earliest time (8) | latest time (8) | latest use (8)
+//
+// The value length has 2^24 added if the run omits an earlier record of the key. A legacy run never has that,
+// and its rows end after the bitmap.
+//
+// ID-HASH.filter has 205 filter blocks for every 8,192 of a group's keys, and then one block with the first key (12)
+// of each such section. ID is the store ID. HASH identifies the runs, and is the salt. That of the last block is its complement.
 //
 // # Manifest
 //
@@ -75,14 +88,17 @@
 //	"qcmeshkv" | version | store ID | log end | log hash | journal salt |
 //	origin | index checkpoint | prune pending |
 //	list of segments (base | end | salt | list of holes (start | end)) |
-//	list of runs (salt | entry count | space count) |
+//	list of runs (salt | entry count | space count | is legacy | start | end | size of that log when it was written) |
 //	list of pruned ranges (first space + 2^32 * number of further spaces | round) |
 //	optional fork point (end of the segments' files | manifest)
 //
 // The fork point is the manifest that an Open found without a journal that continues it. It stays until
 // ReleaseJournal. If that journal returns earlier, Open removes the log after the fork point.
 //
-// Version 3 has the salt and the size (0 after Close) of SALT.journal in place of the log version and the journal salt. That
+// Version 4 has only legacy runs, and three fields for each. The compactor converts them: it indexes their
+// part of the log again, one partition at a time, and then deletes them.
+//
+// Version 3 also has the salt and the size (0 after Close) of SALT.journal in place of the log version and the journal salt. That
 // journal is in the data directory, and has only small commits, once each:
 //
 //	position (8) | segment salt (8) | length (4) | records | checksum (4)

@@ -168,9 +168,6 @@ func (w *groupFilterWriter) writeBuffer() error {
 }
 
 func (w *groupFilterWriter) finishFile() error {
-	if w.keyCount == 0 {
-		return errors.New("the log has no record of the group")
-	}
 	if w.keyCount%sectionEntryCount != 0 {
 		if err := w.finishSection(); err != nil {
 			return err
@@ -185,13 +182,14 @@ func (w *groupFilterWriter) finishFile() error {
 }
 
 // writeGroupFilter creates the filter of group. step follows each key, and its error ends the work.
-func (d *storeDirectory) writeGroupFilter(group runGroup, log segmentList, step func() error) (created *groupFilter, err error) {
+func (d *storeDirectory) writeGroupFilter(group runGroup, step func() error) (created *groupFilter, err error) {
 	created = d.newGroupFilter(group.computeID())
 	if created.file, err = d.createFile(created.name); err != nil {
 		return nil, err
 	}
 	writer := groupFilterWriter{groupFilter: created, directory: d}
-	err = mergeRuns(group, log, func(next *runEntry) error {
+	// The file is valid for any manifest with these runs, so it also has the keys whose records are gone.
+	err = mergeRuns(group, segmentList{{}}, func(next *runEntry) error {
 		if err := step(); err != nil {
 			return err
 		}
@@ -274,7 +272,7 @@ func (s *Store) updateGroupFilters() error {
 	// The new file may have the name of the group's previous filter.
 	groups[due].setFilter(nil)
 	s.groupFilters.discardUnused(s.directory, current.runs)
-	created, err := s.directory.writeGroupFilter(groups[due], current.segments, s.startJob())
+	created, err := s.directory.writeGroupFilter(groups[due], s.startJob())
 	groups[due].setFilter(created)
 	if errors.Is(err, ErrCorrupt) || errors.Is(err, errClosed) {
 		return err

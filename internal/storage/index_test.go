@@ -272,6 +272,26 @@ func (s *datedStore) countReadsOfNewKeys(generateKey func() Key) float64 {
 	return float64(count) / lookupCount
 }
 
+// A group has a random share of each epoch's consecutive rounds.
+func TestOldKeyCostsTwoReads(t *testing.T) {
+	t.Parallel()
+	thresholds, random := partitionLimits, rand.New(rand.NewPCG(1, 6))
+	thresholds.minFlushEntryCount, thresholds.maxFlushEntryCount, thresholds.partitionSize = 4096, 4096, 1<<20
+	store := newDatedStore(t, thresholds)
+	for round := uint64(0); store.putCount < 60000; round++ {
+		for space, stripeCount := range []int{1, 3, 48, 48} {
+			if random.IntN(stripeCount) == 0 {
+				store.putKey(Key{Space: uint32(space), Round: round}, 8)
+			}
+		}
+	}
+	store.settleIndex()
+	store.reopen()
+	if count, _ := store.fileSystem.measureReads(store.requireLatestValues); float64(count) > 2.05*float64(len(store.versions)) {
+		t.Errorf("%d keys cost %d reads, expected two each", len(store.versions), count)
+	}
+}
+
 func TestEnormousRoundCostsOneRead(t *testing.T) {
 	t.Parallel()
 	store, round := newDatedStore(t, partitionLimits), uint64(0)

@@ -73,7 +73,14 @@ func (m *manifest) findEntry(key Key, mode readMode, buffer *blockBuffer) (resul
 			}
 			passed = shared
 		}
-		if result, found, err = source.findEntry(key, mode, buffer); err != nil || found && m.segments.hasRecord(result.position) {
+		// Only the first search guesses, because a miss costs more that way than with the filter.
+		if searchCount == 1 {
+			result, found, err = source.guessEntry(key, mode, buffer)
+		}
+		if searchCount > 1 || !found && err == nil {
+			result, found, err = source.findEntry(key, mode, buffer)
+		}
+		if err != nil || found && m.segments.hasRecord(result.position) {
 			return result, found, err
 		}
 		if shared == nil {

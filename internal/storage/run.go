@@ -3,7 +3,6 @@ package storage
 import (
 	"errors"
 	"fmt"
-	"sort"
 	"sync/atomic"
 )
 
@@ -55,8 +54,8 @@ type runEntry struct {
 	hasPredecessor bool
 }
 
-// blockBuffer has room for any block of a section.
-type blockBuffer [leafBlockSize]byte
+// blockBuffer has room for any read of a search.
+type blockBuffer [guessedLeafCount * leafBlockSize]byte
 
 // sectionLayout gives the file offsets of a section's blocks.
 type sectionLayout struct {
@@ -198,50 +197,6 @@ func (r *run) loadFooter() error {
 	}
 	r.spaces = decodeSpaceTable(data, r.isLegacy)
 	return nil
-}
-
-// coversKey reads nothing.
-func (r *run) coversKey(key Key) bool {
-	index := r.spaces.findRow(key.Space)
-	return index < len(r.spaces) && r.spaces[index].space == key.Space && r.spaces[index].coversRound(key.Round)
-}
-
-// findFloor returns the index of the last of count ascending keys that is at most key, or else 0.
-func findFloor(count int, key Key, getKey func(int) Key) int {
-	return sort.Search(count-1, func(i int) bool { return key.IsLess(getKey(i + 1)) })
-}
-
-func (r *run) findSection(key Key) int {
-	return findFloor(len(r.sectionKeys), key, func(i int) Key { return r.sectionKeys[i] })
-}
-
-// findEntry usually reads one block for an absent key, and three for a present one.
-func (r *run) findEntry(key Key, mode readMode, buffer *blockBuffer) (result entry, found bool, err error) {
-	layout, hash := r.getLayout(r.findSection(key)), hashKey(key, r.salt)
-	data, err := r.readBlock(mode, buffer[:filterBlockSize], layout.filterOffset+selectFilter(hash, layout.filterCount)*filterBlockSize)
-	if err != nil || !(*filter)(data).mayContain(hash) {
-		return entry{}, false, err
-	}
-	result, _, err = r.findFloorEntry(key, mode, buffer)
-	return result, err == nil && result.getKey() == key, err
-}
-
-// findFloorEntry returns the last entry whose key is at most key, or else the first, and the number of entries before it.
-func (r *run) findFloorEntry(key Key, mode readMode, buffer *blockBuffer) (result entry, rank int, err error) {
-	section := r.findSection(key)
-	layout := r.getLayout(section)
-	data, err := r.readBlock(mode, buffer[:layout.filterOffset-layout.fenceOffset], layout.fenceOffset)
-	if err != nil {
-		return entry{}, 0, err
-	}
-	leaf := findFloor(layout.leafCount, key, func(i int) Key { return decodeKey(data[i*keySize:]) })
-	offset, size := layout.locateLeaves(leaf, 1)
-	data, err = r.readBlock(mode, buffer[:size], offset)
-	if err != nil {
-		return entry{}, 0, err
-	}
-	index := findFloor(len(data)/entrySize, key, func(i int) Key { return decodeKey(data[i*entrySize:]) })
-	return decodeEntry(data[index*entrySize:]).entry, section*sectionEntryCount + leaf*leafEntryCount + index, nil
 }
 
 // countUnpruned returns the number of entries outside pruned. The run must not be a legacy one.

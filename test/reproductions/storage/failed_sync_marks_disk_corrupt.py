@@ -48,7 +48,7 @@ def run_test(work_directory):
                 free_volume(volume)
             start_time = time.monotonic()
             is_ready = mesh.wait_until_ready(range(5), 60)
-            corrupt_nodes = [node for node in THIN_NODES if read_log_lines(mesh, node, "was corrupt") or os.path.exists(f"{mesh.get_data_directory(node)}/CORRUPT")]
+            corrupt_nodes = [node for node in THIN_NODES if read_log_lines(mesh, node, "was corrupt") or any(name.endswith("CORRUPT") for name in os.listdir(mesh.get_data_directory(node)))]
             print(f"attempt {attempt}: ready={is_ready} after {time.monotonic() - start_time:.0f} s; marked corrupt: {corrupt_nodes}")
             if corrupt_nodes or not is_ready:
                 print(*read_log_lines(mesh, 0, "ERROR")[:2], sep="\n")
