@@ -63,7 +63,7 @@ func (s *server) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksReque
 		// A step that makes no progress has reached scan.end, which only the next page renews.
 		if step.NextPageToken == "" || step.NextPageToken == formatMarkPageToken(start) ||
 			len(page.Marks)+len(page.EpochMarks)+len(page.EpochSummaries) >= maxPageMarks || time.Now().After(deadline) || ctx.Err() != nil {
-			return page, nil
+			return page, err
 		}
 		if start, err = parseMarkPageToken(step.NextPageToken); err != nil {
 			return nil, err

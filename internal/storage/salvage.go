@@ -11,7 +11,7 @@ const (
 	salvageGap = 1 << 40
 	// A salvage that discovers more than maxLocalAttemptCount further damaged files reads all files.
 	maxLocalAttemptCount = 8
-	// maxMissingRecordCount bounds the memory for the lost records of a run. It exceeds the records of a segment.
+	// maxMissingRecordCount bounds the memory for the lost records. It exceeds the records of a segment.
 	maxMissingRecordCount = 1 << 20
 )
 
@@ -31,7 +31,8 @@ type salvager struct {
 	runs             []*run
 	hasCorruptFooter bool
 	// lostEntries has the results of listLostEntries.
-	lostEntries map[*run][]runEntry
+	lostEntries    map[*run][]runEntry
+	lostEntryCount int
 }
 
 // salvageStore recovers from the damage to a file, to those with markers, and to any that it then discovers.

@@ -36,9 +36,10 @@ func (s *salvager) listLostEntries(source *run) ([]runEntry, error) {
 		if s.manifest.segments.hasRecord(next.position) {
 			return nil
 		}
-		if lost = append(lost, *next); len(lost) > maxMissingRecordCount {
+		if s.lostEntryCount++; s.lostEntryCount > maxMissingRecordCount {
 			return errUnidentified
 		}
+		lost = append(lost, *next)
 		return nil
 	})
 	if err == nil {
