@@ -250,6 +250,41 @@ func TestSummariesAndScansReadOnlyTheSelectedSpaces(t *testing.T) {
 	}
 }
 
+// The merge adds a selected entry at a rank that the cursor has passed.
+func TestScanContinuesAfterItsRunIsReplaced(t *testing.T) {
+	thresholds := partitionLimits
+	thresholds.minFlushEntryCount, thresholds.maxFlushEntryCount = 4096, 4096
+	store := newDatedStore(t, thresholds)
+	for round := range uint64(1000) {
+		store.putKey(Key{Space: 2, Round: round}, 8)
+	}
+	for round := range uint64(20) {
+		store.putKey(Key{Space: 5, Round: round}, 8)
+	}
+	store.settleIndex()
+	selection, end := Selection{HasSpace: func(space uint32) bool { return space == 1 || space == 5 }}, store.GetEnd()
+	_, cursor, err := store.ScanSelected(selection, ScanCursor{}, end, 10)
+	require.NoError(t, err)
+	require.Equal(t, "the cursor is within the run", cursor.Rank, 1010)
+
+	store.putKey(Key{Space: 1}, 8)
+	for round := range uint64(3100) {
+		store.putKey(Key{Space: 9, Round: round}, 8)
+	}
+	store.settleIndex()
+	require.Equal(t, "run count", len(store.manifest.Load().runs), 1)
+	found := map[Key]bool{}
+	for cursor.Position < store.getDurable() {
+		var summaries []Summary
+		summaries, cursor, err = store.ScanSelected(selection, cursor, store.getDurable(), 10)
+		require.NoError(t, err)
+		for _, summary := range summaries {
+			found[summary.Key] = true
+		}
+	}
+	require.Equal(t, "the scan has the remaining keys", found[Key{Space: 1}] && found[Key{Space: 5, Round: 10}] && found[Key{Space: 5, Round: 19}], true)
+}
+
 func TestPartitionsAreNotMergedAgain(t *testing.T) {
 	t.Parallel()
 	store := newDatedStore(t, partitionLimits)

@@ -177,3 +177,26 @@ func TestSegmentOfAnotherHistoryIsIndexedAgain(t *testing.T) {
 	require.Equal(t, "the damage is identified", store.GetDamage() != nil, false)
 	require.Equal(t, "fingerprints", readFingerprints(t, store, []Key{{}, {Space: 1}, {Round: 1}}), map[Key]uint64{{Space: 1}: 1, {Round: 1}: 2})
 }
+
+// The index of the first salvage lacks the records of a file that is then put back.
+func TestRecordsThatReturnAreIndexed(t *testing.T) {
+	for _, keptSize := range []int{0, sectorSize} {
+		store := newDatedStore(t, partitionLimits)
+		store.putDays(2, 10, 1000)
+		store.closeStore()
+		fileSystem, names := store.fileSystem, store.fileSystem.findNames(".log")
+		content := fileSystem.getFile(names[0])
+		fileSystem.setFile(names[0], content[:keptSize])
+		fileSystem.setFile(corruptionMarkerName, nil)
+		store.open()
+		store.closeStore()
+
+		fileSystem.setFile(names[0], content)
+		fileSystem.setFile(getMarkerName(fileSystem.findNames(".log")[0]), nil)
+		if keptSize == 0 { // The manifest does not list the file, so any salvage reads it.
+			require.NoError(t, fileSystem.Rename(getMarkerName(names[0]), getMarkerName(names[len(names)-1])))
+		}
+		store.open()
+		store.requireLatestValues()
+	}
+}
