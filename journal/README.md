@@ -543,6 +543,7 @@ Decisions:
 - [Commits that share no sector](decisions/commit-journal.md)
 - [Committing a slow log directly](decisions/direct-commit.md)
 - [A commit thread outside Go's scheduler](decisions/commit-thread.md)
+- [An interval between reads](decisions/read-interval.md)
 - [A full disk could neither be pruned nor started on](decisions/full-disk-reserve.md)
 - [Storage commit path](decisions/storage-commit.md)
 - [Storage index](decisions/storage-index.md)

@@ -15,6 +15,14 @@ const (
 	maxInlineShare  = 0.4
 )
 
+// The interval between reads (batching.go).
+const (
+	batchSampleDuration = 20 * time.Millisecond
+	maxReadInterval     = time.Millisecond
+	// minPutsPerRead is the expected number of records per interval below which a delay saves too little.
+	minPutsPerRead = 1.5
+)
+
 const (
 	// maxInboxEvents is the backlog at which other goroutines wait for the loop.
 	maxInboxEvents = 2048

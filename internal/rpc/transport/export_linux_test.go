@@ -7,3 +7,5 @@ func (p *Poller) ListDescriptors() (descriptors []int) {
 	}
 	return descriptors
 }
+
+func (p *Poller) HasUnreadInput() bool { return p.hasUnreadInput }

@@ -2,17 +2,12 @@ package transport
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"net"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -21,6 +16,8 @@ const (
 	// closesPerPass keeps thousands of failed connections from delaying the others, because
 	// closing one costs as much as several frames.
 	closesPerPass = 4
+	// minPauseDuration is about the cost of a wake-up.
+	minPauseDuration = 50 * time.Microsecond
 )
 
 // Poller reads connections from an epoll set, on the goroutine that calls Poll. Only
@@ -33,17 +30,18 @@ type Poller struct {
 	BeforeFrames func()
 
 	waiter
-	// timer is a timerfd in the set.
-	timer int
+	// mainSet has the connections and the watched descriptors. pauseSet has only the latter, and is nil without EnablePauses.
+	mainSet, pauseSet *eventSet
+	// readAt is when Poll last found a connection ready.
+	readAt         time.Time
+	hasUnreadInput bool
 
 	sockets map[int32]*polledSocket
 	// failed has, oldest first, the sockets that have left the set and are not closed yet.
-	failed  []*polledSocket
-	watched map[int32]func()
-	// timerDeadline is zero while the timer is not armed.
-	timerDeadline time.Time
-	ciphertext    []byte
-	buffers       *readBuffers
+	failed     []*polledSocket
+	watched    map[int32]func()
+	ciphertext []byte
+	buffers    *readBuffers
 
 	// isWoken saves the system call of a Wake that follows another.
 	isWoken atomic.Bool
@@ -64,33 +62,44 @@ func NewPoller(records RecordBuffers) (*Poller, error) {
 	return p, nil
 }
 
-func (p *Poller) openDescriptors() error {
-	var timerErr error
-	p.timer, timerErr = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
-	if err := errors.Join(p.open(), timerErr); err != nil {
+func (p *Poller) openDescriptors() (err error) {
+	if err := p.open(); err != nil {
 		return err
 	}
-	return errors.Join(p.WatchDescriptor(p.wakeEvent, func() { p.isWoken.Store(false) }),
-		p.WatchDescriptor(p.timer, func() { p.timerDeadline = time.Time{} }))
+	p.mainSet, err = p.openSet()
+	p.watched[int32(p.wakeEvent)] = func() { p.isWoken.Store(false) }
+	p.watched[int32(p.mainSet.timer)] = func() { p.mainSet.timerDeadline = time.Time{} }
+	return err
+}
+
+// EnablePauses must precede PollWithInterval and WatchDescriptor.
+func (p *Poller) EnablePauses() (err error) {
+	p.pauseSet, err = p.openSet()
+	return err
 }
 
 func (p *Poller) closeDescriptors() {
 	p.close()
-	_ = unix.Close(p.timer)
+	p.mainSet.close()
+	p.pauseSet.close()
 }
 
 // NewConn returns a connection that is not established yet. Poll calls its handler.
 func (p *Poller) NewConn(protocol *Protocol) *Conn { return &Conn{protocol: protocol, reader: p} }
 
 // WatchDescriptor makes Poll call handle whenever descriptor signals new input. It
-// is edge-triggered, so handle need not read an eventfd.
+// is edge-triggered, so handle need not read an eventfd. One signal may cause two calls.
 func (p *Poller) WatchDescriptor(descriptor int, handle func()) error {
 	p.watched[int32(descriptor)] = handle
-	return p.control(unix.EPOLL_CTL_ADD, descriptor, unix.EPOLLIN|unix.EPOLLET)
+	err := p.mainSet.watchEdges(descriptor)
+	if err == nil && p.pauseSet != nil {
+		err = p.pauseSet.watchEdges(descriptor)
+	}
+	return err
 }
 
 func (p *Poller) control(operation, descriptor int, events uint32) error {
-	return controlEpoll(p.set, operation, descriptor, events)
+	return controlEpoll(p.mainSet.descriptor, operation, descriptor, events)
 }
 
 // Wake makes the current or the next Poll return.
@@ -108,9 +117,15 @@ func (p *Poller) Wake() {
 // Poll waits for an event, for Wake, or until deadline if that is not zero. It then makes one pass:
 // it reads once from each connection that has input. It may return early.
 func (p *Poller) Poll(deadline time.Time) {
-	p.armTimer(deadline)
-	for _, event := range p.waitForEvents() {
+	// Keeping an earlier setting saves a system call per request.
+	if armed := p.mainSet.timerDeadline; !deadline.IsZero() && (armed.IsZero() || deadline.Before(armed)) {
+		p.mainSet.setTimer(deadline)
+	}
+	events := p.waitForEvents(p.mainSet)
+	p.hasUnreadInput = len(events) == maxEventCount
+	for _, event := range events {
 		if socket := p.sockets[event.Fd]; socket != nil {
+			p.readAt = p.returnedAt
 			socket.handleEvents(event.Events)
 		} else if handle := p.watched[event.Fd]; handle != nil {
 			handle()
@@ -126,24 +141,31 @@ func (p *Poller) Poll(deadline time.Time) {
 	}
 }
 
+// PollWithInterval is Poll, except that it ignores the connections and deadline until interval has passed since their
+// last pass, unless that has left input unread. Wake and a watched descriptor still make it return at once.
+func (p *Poller) PollWithInterval(deadline time.Time, interval time.Duration) {
+	if end := p.readAt.Add(interval); interval > 0 && !p.hasUnreadInput && time.Until(end) > minPauseDuration {
+		if !end.Equal(p.pauseSet.timerDeadline) {
+			p.pauseSet.setTimer(end)
+		}
+		for _, event := range p.waitForEvents(p.pauseSet) {
+			if handle := p.watched[event.Fd]; handle != nil {
+				handle()
+			}
+		}
+		// Otherwise Poll gets the same signals from mainSet.
+		if end.Sub(p.returnedAt) > minPauseDuration {
+			return
+		}
+	}
+	p.Poll(deadline)
+}
+
 func (p *Poller) closeFailedSockets(maxCount int) {
 	for range min(maxCount, len(p.failed)) {
 		socket := p.failed[0]
 		p.failed[0], p.failed = nil, p.failed[1:]
 		socket.finish()
-	}
-}
-
-// armTimer makes the timerfd fire at deadline or before. It keeps an earlier setting, which saves
-// a system call per request. A Go timer would wake the monitor thread and start a goroutine.
-func (p *Poller) armTimer(deadline time.Time) {
-	if deadline.IsZero() || !p.timerDeadline.IsZero() && !deadline.Before(p.timerDeadline) {
-		return
-	}
-	p.timerDeadline = deadline
-	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(max(time.Until(deadline).Nanoseconds(), 1))} // Zero would disarm it.
-	if _, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timer), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0); errno != 0 {
-		panic(os.NewSyscallError("timerfd_settime", errno))
 	}
 }
 

@@ -20,6 +20,7 @@ type pollerServer struct {
 	t          *testing.T
 	network    *transporttest.Network
 	address    string
+	protocol   transport.Protocol
 	payloads   [][]byte
 	closeCount int
 }
@@ -30,9 +31,12 @@ func startPollerServer(t *testing.T) *pollerServer {
 		t.Fatal(err)
 	}
 	t.Cleanup(poller.Close)
-	s := &pollerServer{Poller: poller, t: t, network: transporttest.NewNetwork(t, protocol)}
+	if err := poller.EnablePauses(); err != nil {
+		t.Fatal(err)
+	}
+	s := &pollerServer{Poller: poller, t: t, protocol: *protocol, network: transporttest.NewNetwork(t, protocol)}
 	s.address = s.network.AcceptConnections(func(established *tls.Conn) {
-		poller.NewConn(protocol).Serve(t.Context(), established, transporttest.Handler{OnFrame: func(payload []byte) error {
+		poller.NewConn(&s.protocol).Serve(t.Context(), established, transporttest.Handler{OnFrame: func(payload []byte) error {
 			s.payloads = append(s.payloads, bytes.Clone(payload))
 			return nil
 		}, OnClose: func(error) { s.closeCount++ }})
@@ -179,5 +183,46 @@ func TestNoEventIsLostAfterABusyPeriod(t *testing.T) {
 			go server.Wake()
 			server.Poll(time.Time{})
 		}
+	}
+}
+
+func TestPauseDelaysConnectionsButNotWake(t *testing.T) {
+	server := startPollerServer(t)
+	conn := server.dial()
+	defer conn.Close()
+	start := time.Now()
+	server.write(conn, encodeFrame(nil))
+	server.takePayloads(1)
+	server.write(conn, encodeFrame(nil))
+	for range 100 {
+		server.Wake()
+		if server.PollWithInterval(time.Time{}, time.Hour); len(server.payloads) > 0 {
+			t.Fatal("a frame was read during the pause")
+		}
+	}
+	const interval = 50 * time.Millisecond
+	for len(server.payloads) == 0 {
+		server.PollWithInterval(time.Time{}, interval)
+	}
+	if elapsed := time.Since(start); elapsed < interval-time.Millisecond {
+		t.Errorf("the frame was read after %v, expected at least %v", elapsed, interval)
+	}
+}
+
+func TestUnreadInputPreventsAPause(t *testing.T) {
+	server := startPollerServer(t)
+	conn := server.dial()
+	defer conn.Close()
+	server.protocol.MaxReadBytes = 100
+	server.write(conn, encodeFrame(make([]byte, 1000))) // It arrives in one packet.
+	for !server.HasUnreadInput() && len(server.payloads) == 0 {
+		server.Poll(time.Time{})
+	}
+	for range 100 {
+		server.Wake()
+		server.PollWithInterval(time.Time{}, time.Hour)
+	}
+	if len(server.payloads) != 1 {
+		t.Errorf("%d frames were read, expected 1", len(server.payloads))
 	}
 }

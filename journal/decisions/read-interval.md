@@ -1,0 +1,44 @@
+# An interval between reads
+
+## Problem
+
+With one sync per commit, six owners at 3,000 certificates a second made a commit for every 2.3 of them, and took more CPU than e26886b, whose slow commits had batched more.
+Each pass of the event loop costs three wake-ups, a direct write and a flush, whatever it carries.
+
+## Options
+
+Six owners and the load on a quiet machine with 32 vCPUs and no IFMA, with the [commit thread](commit-thread.md) and before key tables. Poisson arrivals, three rounds of 3 s, CPU in µs per certificate.
+The two halves are two machines. A commit took about 0.7 ms there, because all owners flush one disk. The second half's variants are in `bench/rejected/read-intervals.patch`.
+
+| At 3,000/s | CPU | p50 ms | p99 ms |
+|---|---|---|---|
+| No interval | 1,939; 1,998; 1,732 | 2.3, 2.4, 2.1 | 4.6, 5.3, 4.2 |
+| **1 ms, but a finished commit is answered at once** | 1,477; 1,589; 1,481 | 2.8, 3.1, 2.8 | 5.7, 6.0, 5.3 |
+| The same in a blocking raw call, instead of Go's poller | 1,503; 1,642; 1,543 | 3.0, 3.2, 3.0 | 5.3, 5.9, 5.8 |
+| 1 ms, and a finished commit waits too | 1,342; 1,441; 1,298 | 3.4, 3.6, 3.3 | 6.0, 7.0, 5.9 |
+| 1.5 ms | 1,338; 1,400; 1,287 | 3.3, 3.5, 3.2 | 6.7, 7.5, 6.8 |
+| No interval | 1,861; 1,922; 1,801 | 2.2, 2.4, 2.2 | 4.4, 5.2, 4.6 |
+| **1 ms** | 1,414; 1,559; 1,354 | 2.8, 3.0, 2.7 | 5.9, 6.0, 5.5 |
+| No read while a commit is in flight, unless signatures are offloaded | 1,919; 1,903; 1,784 | 2.4, 2.3, 2.3 | 4.9, 5.5, 4.7 |
+| Both | 1,406; 1,343; 1,296 | 3.0, 3.0, 3.0 | 6.3, 6.3, 6.8 |
+| Both, and signatures stay on the loop up to 80% of its time | 1,205; 1,221; 1,210 | 3.2, 3.1, 3.3 | 7.6, 7.3, 7.9 |
+
+| Rate | CPU without; with 1 ms | p99 ms without; with |
+|---|---|---|
+| 7,000 | 1,258, 1,240, 1,198; 1,106, 1,053, 1,063 | 10.6, 7.7, 7.9; 6.7, 8.2, 8.1 |
+| 14,000 | 978, 1,003, 1,000; 921, 947, 942 | 9.2, 8.2, 8.6; 7.2, 8.1, 10.6 |
+| 20,000 on three groups | 873, 870, 880; 862, 864, 863 | 90.8, 21.6, 19.8; 25.7, 21.1, 22.9 |
+
+It is a trade: at 3,000/s, 1 ms saves a quarter of the CPU and costs 0.6 ms at the median. Each further step saves about 10% for another 0.5 ms.
+
+## When it applies
+
+A fixed 1 ms would cut a few callers that each wait for their answer to a fraction of their rate on a fast disk. So the interval is the measured time from a pass to the
+acknowledgement of its writes, up to 1 ms: such a caller's next request arrives no sooner. It applies only while 1.5 records are expected in it, and not after a read that left input behind.
+
+The loop waits on a second epoll set, which has everything but the connections. So a finished commit or signature batch is still handled at once.
+
+## Wrong guesses
+
+- Waiting for the commit in flight looked free, and needs no timer. It gained nothing, because at this rate a commit collects only two requests.
+- A raw blocking call has fewer system calls than parking. It keeps a processor busy in the runtime's eyes, so the monitor thread stays awake, and there were more thread switches.
