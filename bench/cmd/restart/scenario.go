@@ -119,9 +119,13 @@ func (s *scenario) runReport(ctx context.Context, report any, arguments ...any) 
 }
 
 func (s *scenario) runLoad(ctx context.Context, start time.Time, shard, historyPath string) error {
-	return s.runReport(ctx, new(struct{}), "load", "--json", "--rate", s.rate, "--clients", s.clientCount, "--signers", 2200, "--committees", 200,
-		"--duration", healthyDuration+s.outage+s.measure, "--timeout", callTimeout, "--warm-up", time.Second,
-		"--start-at", start.Unix(), "--shard", shard, "--history", historyPath)
+	arguments := []any{"load", "--json", "--rate", s.rate, "--clients", s.clientCount, "--signers", 2200, "--committees", 200,
+		"--duration", healthyDuration + s.outage + s.measure, "--timeout", callTimeout, "--warm-up", time.Second,
+		"--start-at", start.Unix(), "--shard", shard, "--history", historyPath}
+	for _, argument := range s.loadArguments {
+		arguments = append(arguments, argument)
+	}
+	return s.runReport(ctx, new(struct{}), arguments...)
 }
 
 // injectFault kills and restarts the nodes, and samples them at the end of each second.
@@ -130,18 +134,21 @@ func (s *scenario) injectFault(ctx context.Context, start time.Time, r *result) 
 		if err := loadgen.SleepUntil(ctx, start.Add(elapsed)); err != nil {
 			return err
 		}
-		sample, err := sampleNodes(s.nodes)
+		sample, err := takeSample(s.nodes, s.loadCPUs)
 		if err != nil {
 			return err
 		}
 		r.samples = append(r.samples, sample)
-		if elapsed == healthyDuration {
+		switch liveCount := s.nodeCount - s.deadNodeCount; elapsed {
+		case healthyDuration:
+			err = s.dropPackets(ctx, 0)
 			s.killNodes()
+			err = errors.Join(err, s.deleteSockets(ctx))
+		case healthyDuration + s.outage:
+			err = errors.Join(s.dropPackets(ctx, liveCount), s.startNodes(ctx, liveCount))
 		}
-		if elapsed == healthyDuration+s.outage {
-			if err := s.startNodes(ctx, s.nodeCount-s.deadNodeCount); err != nil {
-				return err
-			}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -33,7 +33,7 @@ func (a *Admin) fetchInitialState(ctx context.Context) (*registry.State, error) 
 	if err != nil {
 		return nil, err
 	}
-	if uint64(len(page.Entries)) < page.Checkpoint.GetSize() {
+	if uint64(len(page.Entries)) < page.Checkpoint.GetSize() && !a.isClient {
 		state, err := a.fetchSnapshot(ctx)
 		if err == nil {
 			return state, nil

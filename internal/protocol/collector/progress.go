@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector/linkpool"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector/timing"
 )
 
@@ -32,7 +33,7 @@ func (c *Collector) handleVotingTimeout(a *attempt) {
 	c.advanceVoting(a)
 }
 
-// askUnreachedOwners asks the owners that the overdue attempt a has skipped, or whose links have failed. An
+// askUnreachedOwners asks the owners that the overdue attempt a has skipped, whose links have failed, or that were not ready. An
 // awaited owner may never answer, so a majority may need them. It also replaces stalled links, because
 // TCP's backoff can outlast a partition by many seconds.
 func (c *Collector) askUnreachedOwners(a *attempt) {
@@ -47,4 +48,15 @@ func (c *Collector) askUnreachedOwners(a *attempt) {
 			c.askOwners(a, bitset.Only(slot), c.clock.IsDue(a.group.GetDialedAt(slot).Add(progressCheckInterval)))
 		}
 	}
+}
+
+// awaitsHandshakes reports whether a lacks a majority of votes only because of slow handshakes.
+func (a *attempt) awaitsHandshakes(pool *linkpool.Pool) bool {
+	owners, majority := a.voted, a.group.Layout.Majority()
+	for slot, link := range &a.awaited {
+		if link != nil && pool.IsDelayedByHandshake(link) {
+			owners |= bitset.Only(slot)
+		}
+	}
+	return a.voted.Count() < majority && owners.Count() >= majority
 }
