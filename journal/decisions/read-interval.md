@@ -38,6 +38,23 @@ acknowledgement of its writes, up to 1 ms: such a caller's next request arrives 
 
 The loop waits on a second epoll set, which has everything but the connections. So a finished commit or signature batch is still handled at once.
 
+## Other settings
+
+With key tables and the interval, on a third machine. A star marks a run in which the host withheld over 2 s of CPU time.
+
+| Rate | Change | CPU | p99 ms |
+|--:|---|---|---|
+| 3,000 | None | 1,173; 1,018; 1,069 | 7.1, 4.4, 4.8 |
+| | Checks never wait for a minimum batch | 1,110; 1,057; 1,094 | 5.3, 5.0, 5.4 |
+| | Signatures stay on the loop up to 60% of its time, instead of 40% | 1,083; 1,128; 1,056 | 4.9, 13.1, 6.4 |
+| | Up to 20%, no minimum batch, and replies on the loop | 1,414; 1,380; 1,351 | 3.6, 3.6, 3.6 |
+| 14,000 | None | 787, 719\*, 745 | 10.7, 34.7\*, 7.2 |
+| | No minimum batch | 759\*, 746\*, 740 | 8.3\*, 15.0\*, 8.3 |
+| | The same, and a worker for every 4 certificates instead of 8 | 841, 771\*, 814\* | 8.1, 16.5\*, 11.0\* |
+| | **Replies stay on the loop while signatures are offloaded, until it has not waited for 4 ms** | 723, 721, 692 | 7.5, 10.3, 7.3 |
+
+Only the last is kept. At 24,000/s the host withheld too much time to compare them; the best run had a p99 of 11.8 ms.
+
 ## Wrong guesses
 
 - Waiting for the commit in flight looked free, and needs no timer. It gained nothing, because at this rate a commit collects only two requests.
