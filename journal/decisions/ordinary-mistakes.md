@@ -12,6 +12,9 @@ The scripts in `test/reproductions/environment/` showed each problem.
 The cost: a key that root writes into another user's directory is readable by that user. Only a file that the call itself created changes its owner, and
 through its descriptor, so a link cannot hand over an existing one. A first version changed a directory's owner after `mkdir`, and a concurrent writer
 then left a root-owned log in it. A directory now gets its owner under a temporary name.
+A review found two races, each shown by a test. A file that another user had placed at a new key's path, and then deleted, made that user the key's owner.
+And the directory's owner was looked up by path after the creation, so a link that changed in between handed over a new file in one of root's directories.
+The lookup now uses a descriptor of the directory that has the file.
 
 **Fresh volumes.** The manual copied a node's directory and then mounted `data/`, which hid the formatted store, so the new mesh waited for a restore.
 Letting empty disks start a group would make a group that lost all its disks look new. So the manual now mounts first, and a test runs its script.

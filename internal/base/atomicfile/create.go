@@ -20,7 +20,7 @@ func Create(path string, content []byte, mode fs.FileMode) error {
 		return fmt.Errorf("create %s: %w", path, err)
 	}
 	defer file.Cleanup() //nolint:errcheck // It removes only the temporary name.
-	fileowner.Inherit(file.File, path)
+	fileowner.InheritFromDirectory(file.File)
 	if _, err := file.Write(content); err != nil {
 		return err
 	}

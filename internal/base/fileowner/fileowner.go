@@ -30,14 +30,19 @@ func chooseOwner(creatorID int, replaced, directory *owner) *owner {
 	return nil
 }
 
-func changeOwner(file *os.File, replaced *owner, path string) {
-	if chosen := chooseOwner(os.Geteuid(), replaced, findOwner(filepath.Dir(path))); chosen != nil {
+// changeOwner takes a new file, and the name of the one in the same directory that it will replace, or "".
+func changeOwner(file *os.File, replacedName string) {
+	replaced, directory := findOwnersAround(file, replacedName)
+	if chosen := chooseOwner(os.Geteuid(), replaced, directory); chosen != nil {
 		_ = file.Chown(chosen.userID, chosen.groupID)
 	}
 }
 
-// Inherit sets the owner of a temporary file that will be renamed to path.
-func Inherit(file *os.File, path string) { changeOwner(file, findOwner(path), path) }
+// Inherit sets the owner of a temporary file that will replace path, which is in the same directory.
+func Inherit(file *os.File, path string) { changeOwner(file, filepath.Base(path)) }
+
+// InheritFromDirectory sets the owner of a new file that replaces none.
+func InheritFromDirectory(file *os.File) { changeOwner(file, "") }
 
 // OpenFile is os.OpenFile. It never changes the owner of an existing file, which may be the target of a link.
 func OpenFile(path string, flags int, mode fs.FileMode) (*os.File, error) {
@@ -49,7 +54,7 @@ func OpenFile(path string, flags int, mode fs.FileMode) (*os.File, error) {
 		return os.OpenFile(path, flags, mode)
 	}
 	if err == nil {
-		changeOwner(file, nil, path)
+		InheritFromDirectory(file)
 	}
 	return file, err
 }
@@ -71,8 +76,8 @@ func MakeDirectories(path string, mode fs.FileMode) error {
 		if err := MakeDirectories(filepath.Dir(path), mode); err != nil {
 			return err
 		}
-		if chosen := chooseOwner(rootID, nil, findOwner(filepath.Dir(path))); chosen != nil {
-			makeOwnedDirectory(path, mode, chosen)
+		if chooseOwner(rootID, nil, findOwner(filepath.Dir(path))) != nil {
+			makeOwnedDirectory(path, mode)
 		}
 	}
 	return os.MkdirAll(path, mode)

@@ -35,3 +35,18 @@ func TestConcurrentCreatorsAllKeepTheOwner(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "directory count", len(entries), roundCount)
 }
+
+// A user who owns an element of the path can point it at root's directory for the creation, and at their own afterwards.
+func TestLinkThatChangesAfterTheCreationTransfersNoFile(t *testing.T) {
+	rootDirectory, userDirectory, link := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "link")
+	if os.Geteuid() == rootID {
+		require.NoError(t, os.Chown(userDirectory, 900, 900))
+	}
+	require.NoError(t, os.Symlink(rootDirectory, link))
+	file, err := os.Create(filepath.Join(link, "temporary"))
+	require.NoError(t, err)
+	defer file.Close()
+	require.NoError(t, errors.Join(os.Remove(link), os.Symlink(userDirectory, link), os.WriteFile(file.Name(), nil, 0o600)))
+	Inherit(file, filepath.Join(link, "config.json"))
+	require.Equal(t, "owner", findOwner(filepath.Join(rootDirectory, "temporary")), findOwner(rootDirectory))
+}

@@ -2,9 +2,14 @@
 
 package fileowner
 
-import "io/fs"
+import (
+	"io/fs"
+	"os"
+)
 
 // Only Linux runs qcmesh's commands.
 func findOwner(string) *owner { return nil }
 
-func makeOwnedDirectory(string, fs.FileMode, *owner) {}
+func findOwnersAround(*os.File, string) (replaced, directory *owner) { return nil, nil }
+
+func makeOwnedDirectory(string, fs.FileMode) {}
