@@ -138,9 +138,9 @@ func IsSameAcceptance(a, b *certificate.Acceptance) bool {
 		slices.Equal(a.Signers, b.Signers) && slices.Equal(a.Signatures, b.Signatures)
 }
 
-// locateOwner derives a voter's group and slot from its ID. Voters that listed their group
+// LocateOwner derives a voter's group and slot from its ID. Voters that listed their group
 // themselves could form a majority with one node from each of several groups.
-func locateOwner(a *certificate.Acceptance, node topology.NodeID) (group topology.GroupID, slot int, err error) {
+func LocateOwner(a *certificate.Acceptance, node topology.NodeID) (group topology.GroupID, slot int, err error) {
 	initial := topology.Layout{Replicas: a.Replicas - a.AddedOwnerCount}
 	if node < topology.AddedOwnerIDStride {
 		return initial.Group(node), initial.Slot(node), nil
@@ -156,8 +156,8 @@ func locateOwner(a *certificate.Acceptance, node topology.NodeID) (group topolog
 // Both must have a.Replicas elements in Owners.
 func CheckPair(a *certificate.Acceptance, vote, other *certificate.ReceiptVote) error {
 	node, otherNode := topology.NodeID(vote.Node), topology.NodeID(other.Node)
-	group, _, err := locateOwner(a, node)
-	otherGroup, slot, otherErr := locateOwner(a, otherNode)
+	group, _, err := LocateOwner(a, node)
+	otherGroup, slot, otherErr := LocateOwner(a, otherNode)
 	switch known := vote.Owners[slot]; {
 	case err != nil || otherErr != nil:
 		return cmp.Or(err, otherErr)

@@ -97,7 +97,7 @@ func replayLog(t testing.TB, log *registrytest.Log) *registryexport.History {
 // newReceipt has what CheckReceipts reads, with one vote on all of log. The receipt's own checker verifies the signatures.
 func newReceipt(log *registrytest.Log, epoch uint64, threshold int, signers ...string) *certificate.Receipt {
 	r := &certificate.Receipt{Acceptance: certificate.Acceptance{
-		Mesh: registrytest.Mesh, GenesisHash: log.CheckpointAt(0).Head, Key: certificate.Key{Committee: "eur", Epoch: epoch, Round: 1},
+		Mesh: registrytest.Mesh, GenesisHash: log.CheckpointAt(0).Head, Replicas: log.Genesis.Replicas, Key: certificate.Key{Committee: "eur", Epoch: epoch, Round: 1},
 		HeadDigest: sha256.Sum256([]byte("release")), Threshold: threshold, Signatures: make([]certificate.SignatureBytes, len(signers)),
 	}}
 	for _, id := range signers {

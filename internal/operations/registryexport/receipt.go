@@ -8,6 +8,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/model/attestation"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/model/verdict"
@@ -56,7 +57,7 @@ func (p Replayer) CheckReceipts(ctx context.Context, path string, receipts []*ce
 	h, err := p.replayAndVisit(ctx, path, func(h *History) {
 		for _, index := range indexesBySize[h.State.Size()] {
 			if results[index].Err == nil {
-				results[index].Err = checkAcceptance(h.State, &receipts[index].Acceptance)
+				results[index].Err = checkAcceptance(h.State, receipts[index])
 			}
 		}
 	})
@@ -99,8 +100,9 @@ func (h *History) checkPrefixes(r *certificate.Receipt) error {
 	return nil
 }
 
-// checkAcceptance repeats an owner's evaluation of a, at state.
-func checkAcceptance(state *registry.State, a *certificate.Acceptance) error {
+// checkAcceptance repeats an owner's evaluation of r, at state.
+func checkAcceptance(state *registry.State, r *certificate.Receipt) error {
+	a := &r.Acceptance
 	epoch := state.FindEpoch(a.Committee, a.Epoch)
 	switch {
 	case epoch == nil:
@@ -123,7 +125,11 @@ func checkAcceptance(state *registry.State, a *certificate.Acceptance) error {
 	if decision.Verdict != certificate.VerdictAccept {
 		return fmt.Errorf("the verdict at registry size %d is %s (%s)", state.Size(), decision.Verdict, decision.Reason)
 	}
-	return nil
+	group, _, err := attestation.LocateOwner(a, topology.NodeID(r.Votes[0].Node))
+	if expected := epoch.Stripes.Locate(a.Key); err == nil && group != expected {
+		return fmt.Errorf("the votes are from group %d, but group %d owns the key", group, expected)
+	}
+	return err
 }
 
 // buildFacts requires that all signers of a are members of epoch.

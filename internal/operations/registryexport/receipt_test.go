@@ -11,6 +11,7 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/registry/registrytest"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/registryexport"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 	"github.com/wilhaven/qcmesh/receipt"
@@ -92,6 +93,22 @@ func TestVerifiersCannotVouchForWhatTheRegistryContradicts(t *testing.T) {
 	}
 	log.Apply(newRestore(uint64(voteTime.Add(time.Hour).UnixNano())))
 	require.ErrorContains(t, checkReceipts(t, exportLog(t, log), newReceipt(forked, 2, 1, "e"))[0].Err, "use an export from before it")
+}
+
+// Whoever has the keys of one group, even of a retired one, must not be able to vouch for the keys of the others.
+func TestOnlyTheOwnersOfAKeyVouchForIt(t *testing.T) {
+	log := newLog(t)
+	log.Apply(&registry.Update{GroupCount: 3}, newEpoch(2, 2, "a", "b", "c"))
+	path := exportLog(t, log)
+	for group := range topology.GroupID(3) {
+		r := newReceipt(log, 2, 2, "a", "b")
+		r.Votes[0].Node = uint32(topology.Layout{Replicas: r.Replicas}.Owner(group, 0))
+		if err := checkReceipts(t, path, r)[0].Err; group == log.FindEpoch("eur", 2).Stripes.Locate(r.Key) {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "owns the key")
+		}
+	}
 }
 
 func TestLaterChangesDoNotHideAReplacement(t *testing.T) {
