@@ -142,6 +142,24 @@ func TestIncarnationsThatRestoreAbandonedSupersedeNobody(t *testing.T) {
 	}
 }
 
+// The abandoned journal returns with its disk, so the node does not know that it is stale.
+func TestMachineThatRestoreAbandonedSupersedesNobody(t *testing.T) {
+	for _, restartedCount := range []int{1, 2} {
+		t.Run(fmt.Sprint(restartedCount, " restarted"), func(t *testing.T) {
+			runScenario(t, 5, 1, func(s *scenario) {
+				backup := s.backUpMesh()
+				for range 16 { // Incarnations rise by random steps, and these must exceed those of the restore.
+					s.restartSequentially(s.nodes[1 : 1+restartedCount]...)
+				}
+				abandoned := s.rollBackMesh(backup, s.nodes...)
+				s.applyUpdate(s.orderRestores(1))
+				s.waitUntilSettled()
+				s.expectUndisturbed(listProcesses(s.nodes[1:]), func() { revertMachines(s.nodes[:1], abandoned) })
+			})
+		})
+	}
+}
+
 // Without a restore, the later disk cannot recover. Its vector must stop no peer.
 // Its record of their reports would show them their rollback, so that is dropped here.
 func TestRecoveringNodeSupersedesNobody(t *testing.T) {
