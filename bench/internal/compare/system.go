@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,7 +12,6 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/bench/internal/harness"
-	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 )
 
@@ -36,9 +34,7 @@ const (
 	// a second would fill. Three groups stand in for a verifier's worker threads.
 	referenceNodeCount = 15
 	// answerTimeout ends an overloaded run soon after its schedule.
-	answerTimeout     = 2 * time.Second
-	readinessTimeout  = time.Minute
-	readinessInterval = 20 * time.Millisecond
+	answerTimeout = 2 * time.Second
 )
 
 // runner runs the systems' commands, on new servers and empty disks each time.
@@ -126,36 +122,9 @@ func (r *runner) runMeshInDirectory(ctx context.Context, t trial, directory stri
 		stopMesh(err)
 	}()
 	defer func() { stopMesh(nil); <-stopped }()
-	if err := waitUntilReady(ctx, directory); err != nil {
+	if err := harness.WaitUntilReady(ctx, directory); err != nil {
 		return nil, err
 	}
 	result, err := r.runLoad(ctx, t, "qcmesh", "load", "--json", "--directory", directory, "--coordinated="+strconv.FormatBool(t.System == systemCoordinated))
 	return result, errors.Join(context.Cause(ctx), err)
-}
-
-func waitUntilReady(ctx context.Context, meshDirectory string) error {
-	mesh, err := meshdirectory.LoadMesh(meshDirectory)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
-	defer cancel()
-	client := &http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
-	for _, node := range mesh.AddressBook.Nodes {
-		for url := "http://" + node.Metrics + "/readyz"; !isReady(client, url); time.Sleep(readinessInterval) {
-			if ctx.Err() != nil {
-				return fmt.Errorf("wait for %s: %w", url, context.Cause(ctx))
-			}
-		}
-	}
-	return nil
-}
-
-func isReady(client *http.Client, url string) bool {
-	response, err := client.Get(url)
-	if err != nil {
-		return false
-	}
-	defer response.Body.Close()
-	return response.StatusCode == http.StatusOK
 }

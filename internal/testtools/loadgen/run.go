@@ -121,13 +121,7 @@ func (r *Run) Submit(call *Call) {
 	r.setOperationGroup(call.Operation)
 	switch {
 	case call.request.direct:
-		node := topology.NodeID(rand.IntN(len(r.endpoints)))
-		call.Operation.Verifier = history.SelectVerifier(node)
-		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), min(controlTimeout, time.Until(call.Deadline)))
-			defer cancel()
-			call.Done(sender.VerifyAt(ctx, r.endpoints[node], &call.Certificate))
-		}()
+		r.SubmitAtRandomVerifier(call)
 	case call.Operation.Kind == history.KindSpray:
 		sender.SubmitOnce(&call.Certificate, call.Deadline, call.Done)
 	case r.config.RetryWithoutBackoff:
@@ -137,6 +131,19 @@ func (r *Run) Submit(call *Call) {
 	default:
 		sender.Submit(&call.Certificate, call.Deadline, call.Done)
 	}
+}
+
+// SubmitAtRandomVerifier is the SubmitFunc that asks one verifier for the verdict, once, from a random client.
+func (r *Run) SubmitAtRandomVerifier(call *Call) {
+	sender := r.clients[rand.IntN(len(r.clients))]
+	r.setOperationGroup(call.Operation)
+	node := topology.NodeID(rand.IntN(len(r.endpoints)))
+	call.Operation.Verifier = history.SelectVerifier(node)
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), min(controlTimeout, time.Until(call.Deadline)))
+		defer cancel()
+		call.Done(sender.VerifyAt(ctx, r.endpoints[node], &call.Certificate))
+	}()
 }
 
 func submitWithoutBackoff(sender *client.Client, call *Call) {
