@@ -89,6 +89,7 @@ linters:
             - github.com/wilhaven/qcmesh/certificate
             - github.com/wilhaven/qcmesh/internal/base
             - github.com/wilhaven/qcmesh/internal/model
+            - github.com/wilhaven/qcmesh/internal/protocol/admission
             - github.com/wilhaven/qcmesh/internal/protocol/clientwire
             - github.com/wilhaven/qcmesh/internal/protocol/collector/
         rpc:

@@ -62,7 +62,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	}
 	account := l.policy.NewAccount("(gateway connection)")
 	buffered := &bufferedSocket{socket: accepted.(socket), reader: bufio.NewReaderSize(accepted, readBufferBytes), activity: l.activity}
-	conn := &connection{api.NewMeteredConn(api.CoalesceWrites(buffered), account, 0), &api.Caller{Account: account}, newSubmissionQueue()}
+	conn := &connection{api.NewMeteredConn(api.CoalesceWrites(buffered), account, 0), api.NewCaller(account), newSubmissionQueue()}
 	tracked := &api.TrackedConnection{
 		Conn: conn, Account: l.policy.GetAccount("(gateway)"), MemoryBytes: connectionBytes, MaxIdle: math.MaxInt, Close: func() { conn.Close() },
 		// api.ReadTimeout ends a connection that sends nothing.

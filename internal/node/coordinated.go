@@ -1,8 +1,6 @@
 package node
 
 import (
-	"fmt"
-
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
@@ -38,7 +36,7 @@ func (f *verifySession) HandleFrame(payload []byte) error {
 		f.sendOnLoop(clientwire.Response{ID: f.request.ID, Rejection: err.Error()})
 		return nil //nolint:nilerr // A rejected request leaves the connection open.
 	}
-	v.id = f.request.ID
+	v.id, v.IsBacklogged = f.request.ID, f.request.IsBacklogged
 	verifier.Coordinator.Verify(&v.Request)
 	return nil
 }
@@ -50,9 +48,6 @@ func (f *verifySession) decodeRequest(payload []byte, into *certificate.Certific
 }
 
 func (f *verifySession) checkRequest() error {
-	if f.request.Client != "" {
-		return fmt.Errorf("identity %q cannot forward for %.40q", f.caller.Name, f.request.Client)
-	}
 	if err := f.server.checkSubmitter(f.caller); err != nil {
 		return err
 	}
@@ -75,7 +70,7 @@ func (f *verifySession) sendOnLoop(response clientwire.Response) {
 }
 
 func (f *verifySession) deliverOnLoop(v *verification, result *certificate.Result) {
-	f.sendOnLoop(clientwire.Response{ID: v.id, Result: result, Load: v.GetLoad()})
+	f.sendOnLoop(clientwire.Response{ID: v.id, Result: result, Load: v.Load})
 }
 
 func (f *verifySession) deliver(id clientwire.RequestID, result *certificate.Result) {

@@ -42,7 +42,7 @@ func (v *verification) Redirect(group topology.GroupID, arrival time.Time) {
 	account := s.policy.GetAccount(v.Client)
 	if !account.Acquire(admission.Forwards, 1) {
 		account.ChargeAlways(time.Now(), admission.CostShed)
-		v.IsOverClientLimit = true
+		v.Load = admission.HeldLoad
 		v.Respond(new(certificate.NewHold(certificate.ReasonOverloaded)))
 		return
 	}

@@ -26,7 +26,7 @@ func (c limitCollector) Collect(metrics chan<- prometheus.Metric) {
 		send("largest_share", "The most that one identity holds of a resource.", gauge, float64(usage.LargestShare), labels)
 		send("denials_total", "Attempts to exceed a share of a resource.", counter, float64(usage.DenialCount), labels)
 	}
-	send("congestion_certificates", "Undecided certificates from which clients are slowed.", gauge, float64(c.policy.GetCongestionLimit()), nil)
+	send("congestion_certificates", "Undecided certificates from which heavy identities are held.", gauge, admission.MinHeavyOpenLimit, nil)
 	send("identity_cpu_ratio", "Estimated CPU seconds that one identity may use per second beside others.", gauge, c.policy.GetCPULimit(), nil)
 	send("paused_seconds_total", "Time for which identities were not read, summed over them.", counter, c.policy.GetPausedTime().Seconds(), nil)
 }

@@ -76,7 +76,8 @@ func (h httpSink) deliver(_ clientwire.RequestID, result *certificate.Result) {
 	h.request.Respond(result)
 }
 
-func (h httpSink) deliverOnLoop(_ *verification, result *certificate.Result) {
+func (h httpSink) deliverOnLoop(v *verification, result *certificate.Result) {
+	h.request.Permit.RecordLoad(v.Load)
 	copied := *result
 	copied.Signers = slices.Clone(result.Signers)
 	h.request.Respond(&copied)

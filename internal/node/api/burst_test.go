@@ -16,7 +16,7 @@ import (
 // One stream whose call does not fit would fail each call that the client has queued.
 func TestCallsOnAllStreamsOfAConnectionFitTheShareOfMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		caller := &Caller{Account: admission.NewPolicy(admission.Config{}).GetAccount("client")}
+		caller := NewCaller(admission.NewPolicy(admission.Config{}).GetAccount("client"))
 		var openCount atomic.Int64
 		handler := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 			openCount.Add(1)

@@ -32,7 +32,9 @@ type Callers struct {
 func (c *Callers) GetCaller(name string) *Caller {
 	caller, isKnown := c.byName.Load(name)
 	if !isKnown {
-		caller, _ = c.byName.LoadOrStore(name, &Caller{Account: c.Policy.GetAccount(name), sharesCPU: true})
+		added := NewCaller(c.Policy.GetAccount(name))
+		added.sharesCPU = true
+		caller, _ = c.byName.LoadOrStore(name, added)
 	}
 	return caller.(*Caller)
 }
@@ -44,8 +46,14 @@ type Caller struct {
 	sharesCPU bool
 	// permits has the requests that wait for the identity's own earlier ones to end.
 	permits waitQueue
-	// permitCount is guarded by the mutex of permits.
+	// permitCount and window are guarded by the mutex of permits.
 	permitCount int
+	window      admission.Window
+}
+
+// NewCaller returns a caller whose CPU time is free.
+func NewCaller(account *admission.Account) *Caller {
+	return &Caller{Account: account, window: admission.NewWindow(maxPermitCount)}
 }
 
 type callerKey struct{}

@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/protocol/admission"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
 )
 
-// A Go client limits its own open requests by the congestion signal in its responses. gRPC and
-// JSON have no such signal, so the server applies that window itself, up to maxPermitCount.
-// Certificates beyond it wait, which is far cheaper than a hold and a retry. After
-// maxPermitWait they proceed to admission anyway.
+// A Go client limits its own open requests by the load in its responses. gRPC and JSON have no such
+// field, so the server keeps their window, up to maxPermitCount. Certificates beyond it wait, which
+// is far cheaper than a hold and a retry. After maxPermitWait they proceed to admission anyway.
 const (
 	maxPermitCount = 1024
 	maxPermitWait  = time.Second
@@ -26,19 +26,27 @@ type Permit struct {
 	WaitTime time.Duration
 	// Release may be called more than once.
 	Release func()
+	caller  *Caller
+}
+
+// RecordLoad adapts the window to the load of the certificate's answer. It must precede Release.
+func (p *Permit) RecordLoad(load clientwire.Load) {
+	p.caller.permits.release(func() {
+		p.caller.window.Adjust(time.Now(), admission.Answer{Load: load, OpenCount: p.caller.permitCount})
+	})
 }
 
 // acquirePermit waits for room in the window. The request has already waited for waitTime.
 func (c *Caller) acquirePermit(ctx context.Context, waitTime time.Duration) Permit {
 	start := time.Now()
 	isAcquired := c.permits.acquire(ctx, maxPermitWait-waitTime, func() bool {
-		isFree := c.permitCount < min(max(c.GetWindow(), 1), maxPermitCount)
+		isFree := c.permitCount < min(c.window.GetSize(), max(c.GetUnheldShare(), 1), maxPermitCount)
 		if isFree {
 			c.permitCount++
 		}
 		return isFree
 	})
-	permit := Permit{WaitTime: min(waitTime+time.Since(start), maxPermitWait), Release: func() {}}
+	permit := Permit{WaitTime: min(waitTime+time.Since(start), maxPermitWait), Release: func() {}, caller: c}
 	if isAcquired {
 		permit.Release = sync.OnceFunc(func() { c.permits.release(func() { c.permitCount-- }) })
 	}

@@ -39,15 +39,23 @@ func TestCallWaitsForAPermitUpToTheMaximum(t *testing.T) {
 	})
 }
 
-func TestPermitsFollowTheCongestionLimit(t *testing.T) {
+func TestPermitsFollowTheLoad(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		callers := newTestCallers()
-		callers.Policy.SetCongestionLimit(100)
-		callers.GetCaller("busy").Acquire(admission.Certificates, 1) // as the coordinator does
-		for range 50 {
-			requirePermitWait(t, callers.GetCaller("busy"), 0)
+		busy := newTestCallers().GetCaller("busy")
+		var permits []Permit
+		for range 100 {
+			permits = append(permits, requirePermitWait(t, busy, 0))
 		}
-		requirePermitWait(t, callers.GetCaller("busy"), maxPermitWait)
+		for range 102 { // The first answer cuts the window to the 100 open requests, and each later one by a half.
+			permits[0].RecordLoad(admission.HeldLoad)
+		}
+		for _, permit := range permits {
+			permit.Release()
+		}
+		for range 50 {
+			requirePermitWait(t, busy, 0)
+		}
+		requirePermitWait(t, busy, maxPermitWait)
 	})
 }
 

@@ -66,7 +66,7 @@ func dialStubService(t *testing.T) (*grpc.ClientConn, *Caller) {
 
 // startPipeServer serves one identity, and returns a function that opens a connection of it.
 func startPipeServer(t *testing.T, service qcmeshv1connect.VerifierServiceHandler) (caller *Caller, dial func() net.Conn) {
-	caller = &Caller{Account: admission.NewPolicy(admission.Config{}).GetAccount("client")}
+	caller = NewCaller(admission.NewPolicy(admission.Config{}).GetAccount("client"))
 	handler, listener := NewHandler(service), make(pipeListener)
 	server := NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		caller.Serve(handler, w, r, clientwire.MaxRequestBytes)

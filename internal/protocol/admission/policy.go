@@ -1,14 +1,17 @@
-// Package admission is a verifier's overload policy. Each identity has one Account,
-// whichever protocols and connections it uses, and two mechanisms apply to it:
+// Package admission is the overload control of verifiers and their clients. Each identity has one
+// Account at a verifier, whichever protocols and connections it uses, and these mechanisms apply to it:
 //
 //   - What a request occupies (memory, a connection, a position in a queue) is a
 //     Resource. An identity may hold no more of one than remains free (share.go),
 //     and some requests wait for it (wait.go).
 //   - What a request consumes (CPU time, disk writes) passes a token bucket. An identity
 //     in debt is not read, so its excess waits in its own sockets, unparsed (rate.go).
+//   - Certificates wait for their signature checks in a Queue (queue.go), which serves light
+//     identities first (light.go), and limits sprayed keys (spray.go).
+//   - Each answer reports its queue time, to which the sender adapts its Window (window.go, feedback.go).
 //
-// The package has no goroutine, clock or I/O, so the simulator runs it too. All
-// methods are safe for concurrent use. journal/decisions/isolation.md has the measurements.
+// The package has no goroutine, clock or I/O, so the simulator runs it too. Only Policy and Account are
+// safe for concurrent use. journal/decisions/isolation.md and overload-control.md have the measurements.
 package admission
 
 import (
@@ -41,8 +44,6 @@ type Policy struct {
 	isAdministrator           func(name string) bool
 	// accounts never loses an entry: there is one per identity that the CA issued.
 	accounts sync.Map
-	// congestionLimit is the number of undecided certificates at which senders should wait.
-	congestionLimit atomic.Int64
 	// pausedNanoseconds sums the pauses of all identities.
 	pausedNanoseconds atomic.Int64
 
@@ -59,7 +60,6 @@ func NewPolicy(config Config) *Policy {
 	p := &Policy{cpuRate: cpuRatePerThread * rate.Limit(max(config.ThreadCount, 1)), isAdministrator: config.IsAdministrator}
 	p.pools.setCapacities(config.ConnectionCount)
 	p.administratorPools.setCapacities(config.AdministratorConnectionCount)
-	p.SetCongestionLimit(MaxCertificates)
 	return p
 }
 

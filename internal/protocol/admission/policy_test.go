@@ -87,16 +87,6 @@ func TestSealedWritesAllowABurstAndThenASteadyRate(t *testing.T) {
 	}
 }
 
-func BenchmarkAdmitCertificate(b *testing.B) {
-	account := NewPolicy(Config{}).GetAccount("client")
-	for b.Loop() {
-		account.RecordActivity(start)
-		if account.GetCertificateShare(MaxCertificates) > 0 && account.Acquire(Certificates, 1) && account.GetWindow() > 0 {
-			account.Release(Certificates, 1)
-		}
-	}
-}
-
 func TestBackgroundWorkGetsAQuarterOfTheThreadsBesideRequests(t *testing.T) {
 	p := NewPolicy(Config{})
 	if pause := p.ChargeBackground(start, time.Second); pause != 0 {

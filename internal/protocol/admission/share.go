@@ -179,22 +179,9 @@ func (a *Account) add(resource Resource, amount int64) {
 // GetHeld returns the amount of resource that the identity holds.
 func (a *Account) GetHeld(resource Resource) int { return int(a.held[resource].Load()) }
 
-// GetCertificateShare returns the identity's share of limit undecided certificates. That
-// limit adapts to the latency, so it can fall below what other identities already hold. The
-// share is therefore at least an equal part, or this identity would be held for their excess.
-func (a *Account) GetCertificateShare(limit int) int {
-	p := &a.policy.pools[Certificates]
-	share := getShare(int64(limit), p.used.Load()-a.held[Certificates].Load())
-	return int(max(share, int64(limit)/(p.holderCount.Load()+1)))
-}
-
-// SetCongestionLimit sets the number of undecided certificates that GetWindow divides.
-func (p *Policy) SetCongestionLimit(limit int) { p.congestionLimit.Store(int64(limit)) }
-
-// GetWindow returns how many certificates the identity should keep undecided. A Go client
-// learns it from the load in its responses, and the HTTP API applies it for other clients.
-func (a *Account) GetWindow() int {
-	return a.GetCertificateShare(int(a.policy.congestionLimit.Load()))
+// GetUnheldShare returns the identity's share of the undecided certificates up to which a Queue holds none.
+func (a *Account) GetUnheldShare() int {
+	return int(getShare(MinHeavyOpenLimit, a.policy.pools[Certificates].used.Load()-a.held[Certificates].Load()))
 }
 
 // ReleaseAll returns all of resource, after the state machine that held it was discarded.
@@ -228,6 +215,3 @@ func (p *Policy) ListUsage() []Usage {
 	}
 	return usage
 }
-
-// GetCongestionLimit returns the value of the last SetCongestionLimit.
-func (p *Policy) GetCongestionLimit() int { return int(p.congestionLimit.Load()) }

@@ -15,6 +15,7 @@ package clientwire
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 )
@@ -28,20 +29,31 @@ const (
 // MaxRequestBytes is the size limit of a request, in every protocol.
 const MaxRequestBytes = 64 << 10
 
+// MaxRequestsPerAttempt bounds the requests with one ID to one owner. It ends a repair that false votes would prolong.
+const MaxRequestsPerAttempt = 8
+
 // RequestID matches a reply to its request on one connection.
 type RequestID uint64
 
-// Load tells a client how its open requests compare with its share of the verifier.
-type Load uint8
+// Load tells a client how busy a verifier is. Package admission defines its fields, and applies them.
+type Load struct {
+	// QueueTime is how long the request has waited for a signature worker or a disk read.
+	QueueTime time.Duration
+	// FairGap is the time between an identity's requests if all have an equal share. It is 0 without congestion.
+	FairGap time.Duration
+	// IsHeavy describes the request's identity.
+	IsHeavy bool
+}
 
-const (
-	// LoadNormal permits more open requests.
-	LoadNormal Load = iota
-	// LoadCongested asks for fewer.
-	LoadCongested
-	// LoadShed comes with a hold that any request of this client would get.
-	LoadShed
-)
+// LoadNormal is the load of an idle verifier.
+var LoadNormal Load
+
+// Code implements codec.Value.
+func (l *Load) Code(c *codec.Coder) {
+	codec.Uint(c, &l.QueueTime)
+	codec.Uint(c, &l.FairGap)
+	c.Bool(&l.IsHeavy)
+}
 
 // Message is a message of VoteProtocol.
 type Message interface {

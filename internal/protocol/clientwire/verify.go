@@ -8,16 +8,15 @@ import (
 // Request asks one verifier for a verdict.
 type Request struct {
 	ID RequestID
-	// Client must be empty. In the previous release, a verifier that forwarded a request put the
-	// caller's identity here.
-	Client      string
-	Certificate *certificate.Certificate
+	// IsBacklogged is that of VoteRequest.
+	IsBacklogged bool
+	Certificate  *certificate.Certificate
 }
 
 // Code implements codec.Value.
 func (r *Request) Code(c *codec.Coder) {
 	codec.Uint(c, &r.ID)
-	c.String(&r.Client)
+	c.Bool(&r.IsBacklogged)
 	codec.Certificate(r.Certificate, c)
 }
 
@@ -40,6 +39,6 @@ func (r *Response) Code(c *codec.Coder) {
 	if r.Rejection == "" {
 		codec.Result(r.Result, c)
 		c.Bool(&r.IsForwarded)
-		codec.Uint(c, &r.Load)
+		r.Load.Code(c)
 	}
 }

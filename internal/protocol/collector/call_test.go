@@ -164,7 +164,7 @@ func TestFalseVotesCannotProlongARepair(t *testing.T) {
 		}
 	}
 	h.requireReason(call, certificate.ReasonNoMajority)
-	require.Equal(t, "the number of requests", sentCount, 1+2*maxRequestsPerOwner)
+	require.Equal(t, "the number of requests", sentCount, 1+2*clientwire.MaxRequestsPerAttempt)
 }
 
 func TestCoordinatorIsAbandonedOnlyWhenUnresponsive(t *testing.T) {

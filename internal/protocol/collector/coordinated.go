@@ -29,7 +29,7 @@ func (c *Collector) askEndpoint(call *Call) {
 
 func (c *Collector) sendCoordinated(a *attempt, slot int, link *Link) {
 	a.phase, a.awaited[slot] = phaseCoordinated, link
-	c.frame = c.coder.Append(c.frame[:0], &clientwire.Request{ID: a.id, Certificate: a.call.Certificate})
+	c.frame = c.coder.Append(c.frame[:0], &clientwire.Request{ID: a.id, Certificate: a.call.Certificate, IsBacklogged: a.flow != nil && a.flow.IsBacklogged()})
 	c.pool.Send(link, c.frame)
 }
 
@@ -45,16 +45,17 @@ func (c *Collector) handleResponse(link *Link, frame []byte) error {
 	case response.Rejection != "":
 		c.endAttempt(a, outcome.NewRejection(link.Endpoint, response.Rejection))
 	case response.Result.Reason == certificate.ReasonNoMajority:
-		c.failSlot(a, slot, outcome.Outcome{Result: response.Result}, response.Load)
+		c.failSlot(a, slot, outcome.Outcome{Result: response.Result})
 	case response.Result.Reason == certificate.ReasonUnknownCommittee && a.flow != nil:
 		c.Directory.ForgetEpoch(a.call.Certificate.Key)
-		c.succeed(a, response.Result, response.Load)
+		c.succeed(a, response.Result)
 	default:
 		isMisdirected := response.IsForwarded && a.flow != nil
 		if isMisdirected {
 			a.group.AvoidCoordinator(slot)
 		}
-		c.succeed(a, response.Result, response.Load)
+		a.feedback.SetAll(response.Load)
+		c.succeed(a, response.Result)
 		// A response has no address book version, so a closed lookup link is the only sign of a move.
 		c.lookups.RefreshIfDue(isMisdirected || c.IsCoordinated && c.lookups.RemoveClosedLinks())
 	}

@@ -6,12 +6,16 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector/flow"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector/linkpool"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector/timing"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
+
+// congestedLoad is that of an owner whose share for each identity is one request a second.
+var congestedLoad = clientwire.Load{QueueTime: time.Second, FairGap: time.Second, IsHeavy: true}
 
 func (h *harness) startCalls(count int) (calls []*testCall) {
 	for range count {
@@ -29,28 +33,29 @@ func (h *harness) answerRounds(roundCount int, load clientwire.Load) {
 
 func TestFullWindowSendsTheNewestCallNext(t *testing.T) {
 	h := newConnectedHarness(t)
-	calls := h.startCalls(flow.InitialWindow + 10)
-	require.Equal(t, "the number of open attempts", h.CountOpenAttempts(), flow.InitialWindow)
+	calls := h.startCalls(admission.InitialWindow + 10)
+	require.Equal(t, "the number of open attempts", h.CountOpenAttempts(), admission.InitialWindow)
 	h.endorse(h.takeRequests()[:testReplicas], clientwire.LoadNormal)
 	h.answerRounds(1, clientwire.LoadNormal)
 	require.Equal(t, "isDone of the newest waiting call", calls[len(calls)-1].isDone, true)
-	require.Equal(t, "isDone of the oldest waiting call", calls[flow.InitialWindow].isDone, false)
+	require.Equal(t, "isDone of the oldest waiting call", calls[admission.InitialWindow].isDone, false)
 }
 
 func TestWindowShrinksUnderCongestionAndGrowsAgain(t *testing.T) {
 	h := newConnectedHarness(t)
 	h.startCalls(5000)
-	h.answerRounds(20, clientwire.LoadCongested)
-	require.Equal(t, "the number of open attempts under congestion", h.CountOpenAttempts(), 1)
-	if h.answerRounds(50, clientwire.LoadNormal); h.CountOpenAttempts() < 100 {
-		t.Errorf("%d attempts are open 50 round trips after the congestion, expected at least 100", h.CountOpenAttempts())
+	h.answerRounds(20, congestedLoad)
+	require.Equal(t, "the number of open attempts under congestion", h.CountOpenAttempts(), 0)
+	h.endorse(h.waitForRequests(), clientwire.LoadNormal)
+	if h.answerRounds(6, clientwire.LoadNormal); h.CountOpenAttempts() < 100 {
+		t.Errorf("%d attempts are open 6 round trips after the congestion, expected at least 100", h.CountOpenAttempts())
 	}
 }
 
 func TestGroupWithoutAMajorityGetsOneAttemptAtATime(t *testing.T) {
 	for name, abstention := range map[string]clientwire.Abstention{
 		"recovering": noMajority,
-		"shedding":   {Reason: certificate.ReasonOverloaded, Load: clientwire.LoadShed},
+		"shedding":   {Reason: certificate.ReasonOverloaded, Load: congestedLoad},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newConnectedHarness(t)
@@ -91,7 +96,7 @@ func TestOverloadedKeyDoesNotPauseItsGroup(t *testing.T) {
 
 func TestBacklogDropsEndedCallsAboveALongOne(t *testing.T) {
 	h := newConnectedHarness(t)
-	h.startCalls(flow.InitialWindow + 1)
+	h.startCalls(admission.InitialWindow + 1)
 	for range 10_000 {
 		h.startCall(true, time.Microsecond)
 		h.advanceTime(time.Microsecond)

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
-	"github.com/wilhaven/qcmesh/internal/protocol/collector/flow"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
@@ -42,19 +42,19 @@ func (h *harness) startDeclinedCall() (call *testCall, required []request) {
 func TestDeclinedRequestsAreNotRepeatedWhileAllOwnersAreEquallySlow(t *testing.T) {
 	h := newConnectedHarness(t)
 	call, required := h.startDeclinedCall()
-	h.advanceTime(4 * minFallbackDelay)
+	h.advanceTime(4 * admission.FallbackDelay)
 	h.endorse(required[:1], clientwire.LoadNormal)
-	h.advanceTime(3 * minFallbackDelay)
+	h.advanceTime(3 * admission.FallbackDelay)
 	h.endorse(required[1:], clientwire.LoadNormal)
 	h.requireReason(call, certificate.ReasonQuorumMet)
 	h.requireVoteRequests(0, 0)
-	require.Equal(t, "whether the window has shrunk", h.getFlowStatus().Window < flow.InitialWindow, false)
+	require.Equal(t, "whether the window has shrunk", h.getFlowStatus().WindowSize < admission.InitialWindow, false)
 }
 
 func TestDeclinedRequestsAreRepeatedWhenNeeded(t *testing.T) {
 	// Each case leaves the first required owner's endorsement as the only usable vote.
 	for name, failOwners := range map[string]func(*harness, []request){
-		"unresponsive": func(h *harness, _ []request) { h.advanceTime(minFallbackDelay) },
+		"unresponsive": func(h *harness, _ []request) { h.advanceTime(admission.FallbackDelay) },
 		"disconnected": (*harness).closeLinks,
 		"recovering": func(h *harness, requests []request) {
 			h.abstain(requests, clientwire.Abstention{Reason: certificate.ReasonNoMajority})

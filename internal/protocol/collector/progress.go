@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector/timing"
 )
 
@@ -43,7 +44,7 @@ func (c *Collector) askUnreachedOwners(a *attempt) {
 			a.disconnected |= bitset.Only(slot)
 		}
 		isUnreached := a.disconnected.Has(slot) || !a.repair.asked.Has(slot)
-		if isUnreached && a.repair.requestCounts[slot] < maxRequestsPerOwner {
+		if isUnreached && a.repair.requestCounts[slot] < clientwire.MaxRequestsPerAttempt {
 			c.askOwners(a, bitset.Only(slot), c.clock.IsDue(a.group.GetDialedAt(slot).Add(progressCheckInterval)))
 		}
 	}

@@ -84,7 +84,7 @@ func (c *Collector) HandleSignatureCheck(check *SignatureCheck) {
 		c.handleVote(check.link, &check.vote)
 	} else if a, slot := c.attempts.takeAnswer(check.link, check.vote.ID); a != nil {
 		a.serving |= bitset.Only(slot)
-		c.failSlot(a, slot, outcome.Outcome{Err: fmt.Errorf("%s sent no valid signature for the receipt: %w", check.link.Node, check.err)}, clientwire.LoadNormal)
+		c.failSlot(a, slot, outcome.Outcome{Err: fmt.Errorf("%s sent no valid signature for the receipt: %w", check.link.Node, check.err)})
 	}
 	if a := c.attempts.byID[check.vote.ID]; a != nil {
 		a.checks.runningCount--

@@ -112,7 +112,7 @@ func (c *Collector) repairVotes(a *attempt) {
 		}
 	}
 	for slot := range outdated.All() {
-		if a.awaited[slot] != nil || r.requestCounts[slot] >= maxRequestsPerOwner {
+		if a.awaited[slot] != nil || r.requestCounts[slot] >= clientwire.MaxRequestsPerAttempt {
 			outdated &^= bitset.Only(slot)
 		}
 	}

@@ -73,19 +73,24 @@ func (c *Collector) handleAbstention(link *Link, m *clientwire.Abstention) {
 		return
 	}
 	if a, slot := c.attempts.takeAnswer(link, m.ID); a != nil {
+		a.feedback[slot] = m.Load
 		if m.IsMisrouted || m.Reason == certificate.ReasonUnknownCommittee {
 			c.Directory.ForgetEpoch(a.call.Certificate.Key)
 			a.isMisrouted = true
 			a.serving |= bitset.Only(slot)
 		} else if m.IsKeySpecific {
+			a.isSprayed = a.isSprayed || failure.IsOverloaded()
 			a.serving |= bitset.Only(slot)
 		}
 		if m.IsDeclined && a.phase == phaseVoting && a.optional.slots.Has(slot) {
 			a.optional.declined |= bitset.Only(slot)
+			a.flow.RecordDecline(&a.feedback)
 			c.advanceVoting(a)
 		} else {
-			c.failSlot(a, slot, failure, m.Load)
+			c.failSlot(a, slot, failure)
 		}
+	} else {
+		c.flows.HandleLateReply(m.ID, link.Node, m.Load, m.IsDeclined)
 	}
 	if link.HasOwner() && c.lastResultAt.After(link.VotedAt) { // other owners decide without this one
 		c.lookups.HandleMissingVote(link)
@@ -114,7 +119,7 @@ func (c *Collector) HandleClose(link *Link, cause error) {
 	for _, id := range affected {
 		if a, slot := c.attempts.takeAnswer(link, id); a != nil {
 			a.disconnected |= bitset.Only(slot)
-			c.failSlot(a, slot, failure, clientwire.LoadNormal)
+			c.failSlot(a, slot, failure)
 		}
 	}
 }

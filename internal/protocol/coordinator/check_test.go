@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
-	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
 // stalledEnvironment never completes offloaded work.
@@ -20,19 +20,21 @@ func TestQueuedRequestStartsBeforeItsDeadline(t *testing.T) {
 	c := New(h, nil, nil, Config{WorkerCount: 2})
 	addRequests := func(count int, deadline time.Time) {
 		for range count {
-			permit, _ := c.queue.acquire(storage.Key{Round: uint64(c.queue.openCount)}, c.queue.getOrAddClient("client"), 1)
-			c.queue.enqueue(&operation{Request: new(Request), epoch: new(registry.Epoch), permit: permit, deadline: deadline})
+			o := &operation{Request: new(Request), epoch: new(registry.Epoch), deadline: deadline}
+			o.entry.Value = o
+			c.queue.Admit(h.Now, &o.entry, &admission.Request{Client: "client", Key: admission.Key{Round: uint64(c.queue.GetOpenCount())}})
+			c.enqueue(o)
 		}
 		c.startChecks()
 	}
 	addRequests(minSplitBatchSize, h.Now.Add(RequestTimeout))
 	addRequests(1, h.Now.Add(RequestTimeout))
 	deadline := h.Now.Add(RequestTimeout - time.Second) // a WaitTime of 1 s
-	if addRequests(1, deadline); c.queue.queuedCount != 2 {
-		t.Fatalf("queuedCount is %d behind a batch, expected 2", c.queue.queuedCount)
+	if addRequests(1, deadline); c.queue.GetLength() != 2 {
+		t.Fatalf("the queue's length is %d behind a batch, expected 2", c.queue.GetLength())
 	}
 	h.Now = deadline.Add(-time.Millisecond)
-	if c.startChecks(); c.queue.queuedCount != 0 {
-		t.Errorf("queuedCount is %d at the deadline, expected 0", c.queue.queuedCount)
+	if c.startChecks(); c.queue.GetLength() != 0 {
+		t.Errorf("the queue's length is %d at the deadline, expected 0", c.queue.GetLength())
 	}
 }

@@ -28,7 +28,6 @@ func (c *Coordinator) decide(o *operation) {
 	if valid.Count() < majority || c.log.GetSplitView() != nil {
 		return
 	}
-	c.sampleLatency(o)
 	c.clearInFlight(o)
 	facts := c.getFacts(o)
 	decision := verdict.Evaluate(&facts)

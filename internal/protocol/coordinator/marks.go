@@ -40,7 +40,7 @@ func (c *Coordinator) isAwaitingMarkComparison(o *operation) bool {
 	}
 	if a.markDeadline.IsZero() {
 		a.markDeadline = h.Now.Add(markComparisonTimeout)
-		c.queue.releaseKey(&o.permit) // Otherwise a burst for this key would be held during the wait.
+		c.queue.ReleaseKey(&o.entry) // Otherwise a burst for this key would be held during the wait.
 	}
 	for slot := range h.Layout.Replicas {
 		if !valid.Has(slot) && c.replyDeadlines[slot].IsZero() {

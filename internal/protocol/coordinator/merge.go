@@ -45,7 +45,7 @@ func (c *Coordinator) startAttempt(o *operation) {
 		delete(c.byRequestID, o.attempt.id)
 	}
 	o.attempt = attempt{version: o.epoch.Version, unlogged: c.log.GetUnlogged(o.epoch)}
-	o.attempt.id = c.host.NewRecordRequestID(o.permit.key, o.statements.Digest, uint64(o.statements.Members)<<32|uint64(o.attempt.unlogged), o.attempt.version)
+	o.attempt.id = c.host.NewRecordRequestID(o.key, o.statements.Digest, uint64(o.statements.Members)<<32|uint64(o.attempt.unlogged), o.attempt.version)
 	c.byRequestID[o.attempt.id] = o
 	c.sendAttempt(o)
 }
@@ -58,7 +58,7 @@ func (c *Coordinator) sendAttempt(o *operation) {
 	c.merge = wire.Merge{
 		Dependency: h.DependOn(a.version),
 		ID:         a.id,
-		Key:        o.permit.key,
+		Key:        o.key,
 		Statements: o.getMergedStatements(),
 		Unlogged:   a.unlogged,
 		Conflicts:  o.conflicts.Sets,

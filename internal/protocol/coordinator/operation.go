@@ -9,7 +9,9 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/verdict"
+	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
 // operation is an admitted request.
@@ -18,12 +20,11 @@ type operation struct {
 	// index is the position in Coordinator.dispatched, once attempt.id is set.
 	index    int
 	epoch    *registry.Epoch
-	permit   permit
-	priority priority
+	key      storage.Key
+	entry    admission.Entry[*operation]
 	deadline time.Time
 	// evidenceDeadline ends the wait for evidence to be stored. It is zero until that wait begins.
 	evidenceDeadline time.Time
-	next             *operation
 	// accused is epoch.Accused at the start of the signature check. The check runs off the
 	// event loop, so it needs its own copy.
 	accused bitset.Set
@@ -62,7 +63,7 @@ func (c *Coordinator) dispatchOperation(o *operation) {
 	if o.outsiders == 0 {
 		if o.outsiders, o.unknownKeys = c.findOutsiders(o); o.outsiders != 0 {
 			c.clearInFlight(o)
-			c.queue.enqueue(o)
+			c.enqueue(o)
 			return
 		}
 	}
@@ -110,12 +111,13 @@ func (c *Coordinator) clearInFlight(o *operation) {
 }
 
 func (c *Coordinator) finish(o *operation, result *certificate.Result) {
+	c.queue.RecordReason(c.host.Now, &o.entry, result.Reason)
 	c.releaseOperation(o)
 	o.Responder.Respond(result)
 	c.recycleOperation(o)
 }
 
-// releaseOperation returns the permit of o and removes it from the indexes. It must run
+// releaseOperation removes o from the queue and the indexes. It must run
 // before o is answered, because it computes the load that the answer reports.
 func (c *Coordinator) releaseOperation(o *operation) {
 	c.clearInFlight(o)
@@ -125,8 +127,8 @@ func (c *Coordinator) releaseOperation(o *operation) {
 			last.index, c.dispatched[o.index] = o.index, last
 		}
 	}
-	o.IsCongested = o.permit.isCongested()
-	c.queue.release(o.permit)
+	o.Load = o.entry.Load
+	c.queue.Release(&o.entry)
 }
 
 // recycleOperation keeps the memory of an answered operation for a later request.
@@ -137,21 +139,14 @@ func (c *Coordinator) recycleOperation(o *operation) {
 	c.idle.Add(o)
 }
 
-// sampleLatency adds the age of o to the capacity estimate, if o waited only for
-// processors, disks and the network. Other waits do not depend on the load.
-func (c *Coordinator) sampleLatency(o *operation) {
-	if o.isInFlight && !o.permit.isRepeat {
-		c.queue.capacity.addSample(o.getAge(c.host.Now), c.queue.openCount)
-	}
-}
-
 // loadRecordLater passes the operation's record to resume, unless the operation
 // times out first. The operation must have an attempt ID.
 func (c *Coordinator) loadRecordLater(o *operation, resume func(*operation, *record.Record)) {
-	id := o.attempt.id
+	id, start := o.attempt.id, c.host.Now
 	o.isLoading = true
-	isQueued := c.replica.LoadRecordLater(o.permit.key, func(stored *record.Record) {
+	isQueued := c.replica.LoadRecordLater(o.key, func(stored *record.Record) {
 		if o.attempt.id == id {
+			o.entry.Load.QueueTime += c.host.Now.Sub(start)
 			o.isLoading = false
 			resume(o, stored)
 		}

@@ -33,7 +33,7 @@ func (c *Coordinator) applyQuota(o *operation, stored *record.Record) (mayContin
 	case len(stored.Sets) > 0 || !c.needsQuota(o):
 		return true
 	case o.epoch.IsSealed(o.Certificate.Round):
-		o.isUnrecorded = !o.permit.client.account.ConsumeSealedWrite(c.host.Now) || !c.consumeQuota(o)
+		o.isUnrecorded = !o.entry.GetAccount().ConsumeSealedWrite(c.host.Now) || !c.consumeQuota(o)
 		return true
 	}
 	return c.consumeQuota(o)

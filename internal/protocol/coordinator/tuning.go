@@ -42,7 +42,7 @@ const (
 	pipelineDepth = 2
 	// maxPipelineDelayCount bounds the requests that wait although a worker is free. A
 	// longer queue therefore shows that the workers are behind.
-	maxPipelineDelayCount = 4 * maxBatchSize
+	maxPipelineDelayCount = admission.MaxUnheldLength
 	// checksPerQueue ends a batch at this many signature checks per waiting queue. A batch
 	// cannot be interrupted, so this bounds how long one client delays another.
 	checksPerQueue = 128
@@ -50,46 +50,8 @@ const (
 	checksPerProof = 16
 )
 
-// Bounds on open requests. A request beyond one of them is answered at once.
-const (
-	// maxPerKey keeps a flood for one key from taking the node's capacity.
-	maxPerKey = 128
-	// maxPerKeyAndClient leaves part of maxPerKey to the key's other clients.
-	maxPerKeyAndClient = 32
-	// maxOpenReads bounds the memory of reads, and the linear search for a reply's read.
-	maxOpenReads = 1024
-)
-
-// The adaptive limit on open requests (capacity.go).
-const (
-	// softTargetLatency is the mean time to a majority that the soft limit maintains.
-	// It is long enough for full batches, and far below RequestTimeout.
-	softTargetLatency = 200 * time.Millisecond
-	// adjustmentInterval lets requests finish under one limit before the next is chosen.
-	adjustmentInterval = 200 * time.Millisecond
-	// minLimit leaves room for one full batch, however slow the node is.
-	minLimit = 64
-	// maxSoftLimit is below the hard limit, so clients are slowed before they are held.
-	maxSoftLimit = admission.MaxCertificates * 15 / 16
-	// minAdjustment and maxAdjustment bound the factor of one adjustment, so that a single
-	// stall cannot take the limits to minLimit.
-	minAdjustment, maxAdjustment = 0.5, 4
-)
-
-// Under overload, a request is held once it has waited for its signature checks for a time
-// between minQueueTime and maxQueueTime, by its priority (shed.go). Unlike the adaptive
-// limits, this rule acts at the start of a burst. The hold also arrives before a Go client
-// abandons its coordinator, at 500 ms.
-const minQueueTime, maxQueueTime = 250 * time.Millisecond, 400 * time.Millisecond
-
-// Optional requests for a vote (decline.go).
-const (
-	// maxOptionalBacklog is how long requests may be queued without interruption before optional
-	// ones are declined. It exceeds a commit, for which getMinBatchSize may hold them.
-	maxOptionalBacklog = 10 * time.Millisecond
-	// maxLightQueueCount is the number of waiting queues that delay even a light client by a batch.
-	maxLightQueueCount = maxBatchSize / 2
-)
+// maxOpenReads bounds the memory of reads, and the linear search for a reply's read.
+const maxOpenReads = 1024
 
 // The transfer of statements without a record (transfer.go).
 const (

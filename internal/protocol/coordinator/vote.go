@@ -92,7 +92,7 @@ func (c *Coordinator) advanceVote(o *operation) {
 
 func (c *Coordinator) loadAndVote(o *operation) {
 	o.stage = stageRecord
-	if stored := c.replica.FindCachedRecord(o.permit.key); stored != nil {
+	if stored := c.replica.FindCachedRecord(o.key); stored != nil {
 		c.castVote(o, stored)
 		return
 	}
@@ -114,7 +114,7 @@ func (c *Coordinator) castVote(o *operation, stored *record.Record) {
 		c.finish(o, c.buildHold(certificate.ReasonOverloaded))
 		return
 	}
-	c.merge = wire.Merge{Key: o.permit.key, Statements: o.getMergedStatements(), Conflicts: o.conflicts.Sets, Client: o.Client}
+	c.merge = wire.Merge{Key: o.key, Statements: o.getMergedStatements(), Conflicts: o.conflicts.Sets, Client: o.Client}
 	c.merge.Checkpoint.Size = o.epoch.Version
 	merged := c.replica.MergeRecord(o.epoch, &c.merge, stored)
 	o.conflicts.Join(&record.Record{Sets: merged.Conflicts})
@@ -192,7 +192,7 @@ func (c *Coordinator) sendDurableVotes() {
 		case h.Err() != nil || h.IsStopping():
 			c.finish(o, c.buildHold(certificate.ReasonNoMajority))
 		default:
-			c.sampleLatency(o)
+			c.queue.RecordReason(h.Now, &o.entry, o.vote.Reason)
 			c.releaseOperation(o)
 			o.VoteResponder.SendVote(&o.vote)
 			c.recycleOperation(o)

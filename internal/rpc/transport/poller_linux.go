@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// maxEventCount bounds the connections of one pass. epoll serves the others next.
-	maxEventCount = 128
+	// maxEventCount bounds the connections of one pass. epoll serves the others next. It far exceeds a batch of
+	// signature checks, so that a backlog forms where package admission can measure and order it.
+	maxEventCount = 1024
 	// closesPerPass keeps thousands of failed connections from delaying the others, because
 	// closing one costs as much as several frames.
 	closesPerPass = 4

@@ -2,7 +2,9 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
@@ -76,4 +78,29 @@ func TestTwelveIdentitiesCannotExhaustAKey(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSprayOfForgeriesHidesNoEvidence(t *testing.T) {
+	runScenario(t, 6, 1, func(s *scenario) {
+		s.expectVerdict(s.nodes[0].getProcess().submit(certificateX), certificate.VerdictAccept)
+		sprayer, honest := s.addConnectedService(serviceConfig{}), s.addConnectedService(serviceConfig{})
+		sprayer.identity = "sprayer"
+		forgery := submission{key: scenarioKey, digest: buildDigest(3), forged: certificateX.valid}
+		var calls []*call
+		var conflicting *call
+		for index := range 100 {
+			for range 10 {
+				calls = append(calls, sprayer.submitOnce(forgery))
+			}
+			if s.runFor(2 * time.Millisecond); index == 80 {
+				s.expectVerdict(sprayer.submitOnce(s.moveToUnusedRound(certificateX)), certificate.VerdictAccept)
+				conflicting = honest.submitOnce(certificateY)
+			}
+		}
+		s.expectVerdict(conflicting, certificate.VerdictRefuse)
+		s.expectQuarantined(certificateX.valid & certificateY.valid)
+		if refusalCount := len(slices.DeleteFunc(calls, func(c *call) bool { return c.result.Verdict != certificate.VerdictRefuse })); refusalCount > 400 {
+			s.t.Errorf("%d of 1,000 forgeries were checked, expected at most 400", refusalCount)
+		}
+	})
 }

@@ -205,7 +205,7 @@ type session struct{ connection *connection }
 
 func (s session) GetSentRevocations() *voter.SentRevocations { return &s.connection.sentRevocations }
 
-func (session) Authorize(string) (string, error) { return "client", nil }
+func (s session) Authorize(string) (string, error) { return s.connection.service.identity, nil }
 
 func (s session) Send(message clientwire.Message) {
 	c := s.connection
@@ -221,6 +221,9 @@ func (s session) Send(message clientwire.Message) {
 func (c *connection) sendReply(message clientwire.Message) {
 	abstention, isAbstention := message.(*clientwire.Abstention)
 	c.service.mesh.markIf(declinedVote, isAbstention && abstention.IsDeclined)
+	if vote, isVote := message.(*clientwire.Vote); isVote && c.service.isDeclined && c.service.isPaced() {
+		vote.Load = clientwire.Load{QueueTime: 50 * time.Millisecond, FairGap: 10 * time.Millisecond, IsHeavy: true}
+	}
 	frame := clientwire.Append(&c.coder, nil, message)
 	c.pushReply(frame, func() { c.service.observeReply(c.node, decodeFrame(frame)) })
 }

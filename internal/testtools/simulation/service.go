@@ -24,12 +24,12 @@ const maxHoldLatency = 2 * time.Second
 // service runs the production collector, as a payment service's Go client does or,
 // if host is set, as that verifier's forwarder does.
 type service struct {
-	mesh      *mesh
-	name      string
-	collector *collector.Collector
-	directory *collector.Directory
-	host      *process
-	clockBase time.Time
+	mesh           *mesh
+	name, identity string
+	collector      *collector.Collector
+	directory      *collector.Directory
+	host           *process
+	clockBase      time.Time
 	// tickTime is the time of the scheduled tick, or 0.
 	tickTime  time.Duration
 	isStopped bool
@@ -82,7 +82,7 @@ func (m *mesh) addService(config serviceConfig) *service {
 }
 
 func (m *mesh) startService(name string, directory *collector.Directory, isCoordinated bool) *service {
-	s := &service{mesh: m, name: name, directory: directory, clockBase: m.drawClockBase()}
+	s := &service{mesh: m, name: name, identity: "client", directory: directory, clockBase: m.drawClockBase()}
 	s.exchanges = make(map[clientwire.RequestID]*exchange)
 	s.collector = collector.New(collector.Config{
 		Directory: directory, Environment: s, IsCoordinated: isCoordinated, Random: rand.New(rand.NewPCG(m.random.Uint64(), 0)),
@@ -94,6 +94,9 @@ func (m *mesh) startService(name string, directory *collector.Directory, isCoord
 func (s *service) String() string { return s.name }
 
 func (s *service) isRunning() bool { return !s.isStopped }
+
+// isPaced selects the periods in which the owners that decline also report congestion.
+func (s *service) isPaced() bool { return s.mesh.now/time.Second%2 == 1 }
 
 func (s *service) getTime() time.Time { return s.clockBase.Add(s.mesh.now) }
 

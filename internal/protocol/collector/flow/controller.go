@@ -3,20 +3,20 @@ package flow
 
 import (
 	"math/rand/v2"
+	"strings"
 	"time"
 
+	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/admission"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector/timing"
 )
 
 const (
-	// InitialWindow lets a new client send a burst without waiting for the window to grow.
-	InitialWindow = 512
-	// maxWindow exceeds what a group admits, so only the group's own signals limit a client.
-	maxWindow = 8192
-	// Each verdict changes the window by one of these, so it is stable when a fifth of the
-	// verdicts report congestion.
-	windowDecrease, windowIncrease = 0.5, 0.125
+	// After a decline, a random number of up to maxOmissionCount attempts of a backlog ask only a majority.
+	// Reading and declining a request costs an owner almost as much as a vote.
+	maxOmissionCount = 32
 	// Retention is how long a verifier keeps the idle flow of one of its clients.
 	Retention = time.Minute
 )
@@ -38,24 +38,42 @@ type Key struct {
 
 // Controller holds the flows of one collector.
 type Controller struct {
-	clock  *timing.Clock
-	random *rand.Rand
-	flows  map[Key]*Flow
+	clock     *timing.Clock
+	random    *rand.Rand
+	flows     map[Key]*Flow
+	abandoned map[clientwire.RequestID]*abandonedAttempt
+	sprays    admission.SprayFilter[certificate.Key]
 }
 
 // NewController returns a controller without flows.
 func NewController(clock *timing.Clock, random *rand.Rand) *Controller {
-	return &Controller{clock: clock, random: random, flows: make(map[Key]*Flow)}
+	return &Controller{clock: clock, random: random, flows: make(map[Key]*Flow), abandoned: make(map[clientwire.RequestID]*abandonedAttempt)}
 }
 
 // GetOrAddFlow returns the flow with key.
 func (c *Controller) GetOrAddFlow(key Key) *Flow {
 	f := c.flows[key]
 	if f == nil {
-		f = &Flow{controller: c, key: key, window: InitialWindow}
+		f = &Flow{controller: c, key: key, window: admission.NewWindow(admission.InitialWindow)}
 		f.timer.Handler, c.flows[key] = f, f
 	}
 	return f
+}
+
+// IsSprayHeld reports whether the owners would hold a call of client because key is sprayed.
+// If not, it counts the call toward the limit of such a key.
+func (c *Controller) IsSprayHeld(key certificate.Key, client string) bool {
+	return c.sprays.IsSprayed(c.clock.Now(), key) && !c.sprays.TakeTurn(cloneKey(key), client, c.random.Uint64())
+}
+
+// RecordSprayHold notes that a call of client has failed because key is sprayed.
+func (c *Controller) RecordSprayHold(key certificate.Key, client string) {
+	c.sprays.RecordHold(c.clock.Now(), cloneKey(key), client)
+}
+
+func cloneKey(key certificate.Key) certificate.Key {
+	key.Committee = strings.Clone(key.Committee)
+	return key
 }
 
 // CountFlows returns the number of flows in memory.

@@ -4,25 +4,29 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector/outcome"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector/timing"
 )
 
-// Flow bounds the open attempts of one identity at one group, so that excess calls
-// wait in the client, where they cost the mesh nothing. The bound is per group
-// because owners that each shed different requests would leave few with a majority.
+// Flow applies the admission.Window of one identity at one group, and keeps the calls beyond it.
 //
-// Among thousands of clients even one open attempt each may be too many, and a group
-// without a majority needs its CPU to recover. In both cases the flow pauses with
-// exponential backoff, and then sends one attempt at a time.
+// A group without a majority needs its CPU to recover. The flow then pauses with
+// exponential backoff, and sends one attempt at a time.
 type Flow struct {
 	controller *Controller
 	timer      timing.Timer
 	key        Key
-	window     float64
+	window     admission.Window
 	openCount  int
+	// omissionCount is the number of further attempts that may ask only a majority.
+	omissionCount int
+	// slowOwner is that of the last answer's feedback.
+	slowOwner quorum.Slots
+	// isResuming is set while calls leave the backlog together. If they are paced, all ask batchOwners.
+	isResuming  bool
+	batchOwners quorum.Slots
 	// backlog is a stack. Under lasting overload a queue would always send the call
 	// that is about to expire, and none would finish in time.
 	backlog []Waiter
@@ -36,23 +40,56 @@ type Flow struct {
 }
 
 // IsFull reports whether a new attempt must wait.
-func (f *Flow) IsFull() bool {
-	if !f.failure.IsZero() {
-		return f.openCount > 0 || !f.controller.clock.IsDue(f.pausedUntil)
+func (f *Flow) IsFull() bool { return !f.hasRoom() || !f.controller.clock.IsDue(f.getSendTime()) }
+
+func (f *Flow) hasRoom() bool {
+	return f.openCount < f.window.GetSize() && (f.openCount == 0 || f.failure.IsZero())
+}
+
+// getSendTime returns the time from which an attempt may start if there is room. It is not in the past.
+func (f *Flow) getSendTime() time.Time {
+	waitingCount := len(f.backlog)
+	if f.isResuming {
+		waitingCount = 0
 	}
-	return f.openCount >= int(f.window)
+	sendTime := getLater(f.controller.clock.Now(), f.window.GetSendTime(waitingCount))
+	if !f.failure.IsZero() {
+		return getLater(sendTime, f.pausedUntil)
+	}
+	return sendTime
+}
+
+func getLater(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// IsBacklogged returns the value for clientwire.VoteRequest.
+func (f *Flow) IsBacklogged() bool {
+	for len(f.backlog) > 0 && f.backlog[len(f.backlog)-1].IsFinished() {
+		f.popBacklog()
+	}
+	return len(f.backlog) >= admission.LightBurst
+}
+
+func (f *Flow) popBacklog() (call Waiter) {
+	last := len(f.backlog) - 1
+	call, f.backlog[last], f.backlog = f.backlog[last], nil, f.backlog[:last]
+	return call
 }
 
 // Status is a snapshot of a flow.
 type Status struct {
-	Window        float64
+	WindowSize    int
 	BacklogLength int
 	// PauseCause is zero unless the flow is paused. The caller must clone it to keep it.
 	PauseCause outcome.Outcome
 }
 
 // GetStatus returns the current state.
-func (f *Flow) GetStatus() Status { return Status{f.window, len(f.backlog), f.failure} }
+func (f *Flow) GetStatus() Status { return Status{f.window.GetSize(), len(f.backlog), f.failure} }
 
 // AddToBacklog makes call wait for room in the window. With isOrdered it leaves the backlog after
 // the earlier calls, unless the next of those is about to expire.
@@ -70,7 +107,10 @@ func (f *Flow) AddToBacklog(call Waiter, isOrdered bool) {
 }
 
 // StartAttempt takes room in the window.
-func (f *Flow) StartAttempt() { f.openCount++ }
+func (f *Flow) StartAttempt() {
+	f.openCount++
+	f.window.RecordSend(f.controller.clock.Now())
+}
 
 // EndAttempt returns the room that StartAttempt took.
 func (f *Flow) EndAttempt() {
@@ -85,21 +125,43 @@ func (f *Flow) RecordMajority() {
 	}
 }
 
-// AdjustWindow applies the load that an attempt reported: a hold halves the window, congestion
-// shrinks it slowly, and a normal verdict grows it. f.openCount still includes that attempt.
-func (f *Flow) AdjustWindow(load clientwire.Load) {
-	if load == clientwire.LoadShed && f.window == 1 && f.openCount == 1 {
-		f.Pause(outcome.NewHold(certificate.ReasonOverloaded))
-		return
+// ChooseOwners returns the owners that an attempt must ask, and whether it omits the others, which would decline.
+// chooseMajority should avoid its argument. The calls of a paced batch share their owners, and so their packets.
+func (f *Flow) ChooseOwners(chooseMajority func(avoided quorum.Slots) quorum.Slots) (required quorum.Slots, omitsOthers bool) {
+	if required = f.batchOwners; required == 0 {
+		required = chooseMajority(f.slowOwner)
 	}
+	if f.isResuming && f.window.IsPaced() {
+		f.batchOwners = required
+	}
+	omitsOthers = f.omissionCount > 0 && (f.window.IsPaced() || f.IsBacklogged())
+	f.omissionCount = max(f.omissionCount-1, 0)
+	return required, omitsOthers
+}
+
+// RecordDecline applies the feedback of an open attempt whose optional request was declined.
+func (f *Flow) RecordDecline(feedback *admission.Feedback) {
+	f.omissionCount = 1 + f.controller.random.IntN(maxOmissionCount)
+	f.window.StopGrowth(feedback.GetLoad(), f.openCount)
+}
+
+// RecordAnswer applies the feedback of an open attempt that ends with a result, and ends a pause.
+// isHeld means that overloaded owners have prevented a majority, so even one of them counts.
+func (f *Flow) RecordAnswer(feedback *admission.Feedback, isHeld bool) {
 	f.failure, f.pauseCount = outcome.Outcome{}, f.pauseCount/2
-	if load == clientwire.LoadShed {
-		f.window = max(min(f.window, float64(f.openCount))/2, 1)
-	} else if load != clientwire.LoadNormal {
-		f.window = max(min(f.window, float64(f.openCount+1))-windowDecrease, 1)
-	} else if f.window < InitialWindow || float64(f.openCount) > f.window/2 {
-		f.window = min(f.window+windowIncrease, maxWindow)
+	f.adjustWindow(feedback, isHeld)
+}
+
+func (f *Flow) adjustWindow(feedback *admission.Feedback, isHeld bool) {
+	answer := admission.Answer{Load: feedback.GetLoad(), OpenCount: f.openCount, WaitingCount: len(f.backlog)}
+	if isHeld {
+		answer.Load = feedback.GetHighestLoad()
 	}
+	if f.window.IsPaced() {
+		answer.Jitter = 2*f.controller.random.Float64() - 1
+	}
+	f.slowOwner = feedback.FindSlowOwner()
+	f.window.Adjust(f.controller.clock.Now(), answer)
 }
 
 // Pause starts no attempt until a backoff has passed, and then one at a time. Waiting calls report cause.
@@ -117,10 +179,8 @@ func (f *Flow) Pause(cause outcome.Outcome) {
 // attempt that fails at once.
 func (f *Flow) scheduleTimer() {
 	switch {
-	case len(f.backlog) > 0 && !f.IsFull():
-		f.controller.clock.SetTimer(&f.timer, f.controller.clock.Now())
-	case len(f.backlog) > 0 && f.openCount == 0:
-		f.controller.clock.SetTimer(&f.timer, f.pausedUntil)
+	case len(f.backlog) > 0 && f.hasRoom():
+		f.controller.clock.SetTimer(&f.timer, f.getSendTime())
 	case f.openCount == 0 && f.key.Client != "":
 		f.controller.clock.SetTimer(&f.timer, f.controller.clock.Now().Add(Retention))
 	}
@@ -134,10 +194,10 @@ func (f *Flow) HandleTimeout() {
 		}
 		return
 	}
-	for last := len(f.backlog) - 1; last >= 0 && !f.IsFull(); last = len(f.backlog) - 1 {
-		call := f.backlog[last]
-		f.backlog[last], f.backlog = nil, f.backlog[:last]
-		call.Resume()
+	for len(f.backlog) > 0 && !f.IsFull() {
+		f.isResuming = true
+		f.popBacklog().Resume()
 	}
+	f.isResuming, f.batchOwners = false, 0
 	f.scheduleTimer()
 }

@@ -11,14 +11,16 @@ import (
 )
 
 // ChooseRequiredOwners returns the majority with the fewest unanswered requests. That avoids
-// an owner that has failed, and gives a slow one less work. Ties are broken at random.
-func (g *Group) ChooseRequiredOwners() (required quorum.Slots) {
+// an owner that has failed, and gives a slow one less work. Ties are broken against avoided, and then at random.
+func (g *Group) ChooseRequiredOwners(avoided quorum.Slots) (required quorum.Slots) {
 	var buffer [topology.MaxReplicas]int
 	slots, first := buffer[:len(g.owners)], g.pool.random.IntN(len(g.owners))
 	for index := range slots {
 		slots[index] = (first + index) % len(slots)
 	}
-	slices.SortStableFunc(slots, func(a, b int) int { return cmp.Compare(g.getLag(a), g.getLag(b)) })
+	slices.SortStableFunc(slots, func(a, b int) int {
+		return cmp.Or(cmp.Compare(g.getLag(a), g.getLag(b)), cmp.Compare(avoided>>a&1, avoided>>b&1))
+	})
 	for _, slot := range slots[:g.Layout.Majority()] {
 		required |= bitset.Only(slot)
 	}

@@ -45,6 +45,11 @@ func (o Outcome) IsUnknownCommittee() bool {
 	return o.Result != nil && o.Result.Reason == certificate.ReasonUnknownCommittee
 }
 
+// IsOverloaded reports whether o is a hold for exceeding a limit.
+func (o Outcome) IsOverloaded() bool {
+	return o.Result != nil && o.Result.Reason == certificate.ReasonOverloaded
+}
+
 // Clone returns an outcome whose result another caller may keep.
 func (o Outcome) Clone() Outcome {
 	if o.Result != nil {

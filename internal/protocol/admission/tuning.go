@@ -1,0 +1,67 @@
+package admission
+
+import "time"
+
+// journal/decisions/overload-control.md has the gain of each rule.
+
+// The queue (queue.go).
+const (
+	// maxOptionalQueueTime is the wait for a worker from which a verifier is congested, and declines optional requests.
+	maxOptionalQueueTime = 10 * time.Millisecond
+	// A heavy identity's request for a verdict is held after a wait between these, by its priority. The hold
+	// arrives before a Go client abandons its coordinator, at 500 ms.
+	minHeldQueueTime, maxHeldQueueTime = 250 * time.Millisecond, 400 * time.Millisecond
+	// longWaitFactor extends that wait for a light identity, and for a vote, whose hold would waste the other owners' votes.
+	longWaitFactor = 3
+	// MaxUnheldLength is the length up to which no waiting request is held.
+	MaxUnheldLength = 256
+	// MinHeavyOpenLimit and minLightOpenLimit are the numbers of open requests from which the lowest priorities are held.
+	MinHeavyOpenLimit, minLightOpenLimit = MaxCertificates * 3 / 4, MaxCertificates * 15 / 16
+	// maxPerKey keeps a flood for one key from taking the node's capacity.
+	maxPerKey, maxPerKeyAndIdentity = 256, 32
+)
+
+// Equal shares (light.go).
+const (
+	// LightBurst keeps an identity with Poisson arrivals at half of its share light 99% of the time.
+	// A client with that many waiting calls has a backlog.
+	LightBurst = 4
+	// shareFactor allows for the optional requests, which only a light identity sends to a busy owner.
+	shareFactor = 1.5
+	// congestionPeriod outlasts the moments in which the queue of a saturated verifier is empty.
+	congestionPeriod = 500 * time.Millisecond
+	// maxGap limits 10,000 identities to 3,300 requests a second. Each of them is thus seen in an activePeriod.
+	maxGap, activePeriod = 3 * time.Second, 3 * time.Second
+	// The peak rate falls by 40% a second.
+	rateSampleInterval, peakRateDecay = 100 * time.Millisecond, 0.95
+)
+
+// A key is sprayed once sprayRefusalCount of its repeats were refused in one sprayPeriod (spray.go).
+const sprayRefusalCount, sprayPeriod = 128, time.Second
+
+// The window (window.go, feedback.go).
+const (
+	// targetQueueTime fills the batches of signatures, and lets a caller with a short timeout get verdicts.
+	targetQueueTime = 30 * time.Millisecond
+	// InitialWindow lets a new client send a burst without waiting for the window to grow.
+	InitialWindow = 512
+	// maxWindow exceeds what a group admits, so only the group's own load limits a client.
+	maxWindow = 8192
+	// Each answer changes a heavy identity's window by at most one of these.
+	maxWindowDecrease, windowIncrease = 0.5, 0.125
+
+	// A paced backlog sends up to maxBatchCount requests together, if their tokens take at most maxBatchDelay.
+	maxBatchCount, maxBatchDelay = 4, time.Second
+	// firstGapFactor exceeds 1, so that the queue of a burst's start drains.
+	firstGapFactor = 1.5
+	// Larger values of these make the queue time oscillate, because a client learns of it once per batch.
+	gapGain, gapDecreasePerSecond = 0.5, 0.4
+	// Below minGap, the window limits the rate more than the gap does.
+	minGap = targetQueueTime / maxBatchCount
+	// maxJitter, in gaps per answer, spreads the batches of all clients over the time between two.
+	maxJitter = 1.25
+
+	slowOwnerMargin = 20 * time.Millisecond
+	// FallbackDelay and CongestedFallbackDelay are the results of Feedback.GetFallbackDelay.
+	FallbackDelay, CongestedFallbackDelay = 100 * time.Millisecond, 500 * time.Millisecond
+)
