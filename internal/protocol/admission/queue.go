@@ -149,7 +149,7 @@ func (q *Queue[T]) Admit(now time.Time, e *Entry[T], request *Request) Decision 
 	e.isRepeat, s.usage.isBacklogged = isSprayed || q.keyCounts[e.key] > 0, request.IsBacklogged
 	e.isVote, e.Load = request.IsVote, clientwire.Load{IsHeavy: !q.shares.isLight(&s.usage)}
 	switch {
-	case isSprayed && !q.sprays.TakeTurn(e.key, request.Client, request.AttemptID):
+	case isSprayed && !q.sprays.TakeTurn(now, e.key, request.Client, request.AttemptID):
 		return q.reject(now, e, HoldSpray)
 	case request.IsOptional && q.isClassBehind(now, e.Load.IsHeavy):
 		return q.reject(now, e, Decline)
@@ -272,12 +272,12 @@ func (e *Entry[T]) isExpired(now time.Time, isHeavy bool) bool {
 	return now.Sub(e.queuedAt) >= maxWait
 }
 
-// RecordReason notes the reason of the answer to e.
+// RecordReason notes the reason for which e is answered, or waits.
 func (q *Queue[T]) RecordReason(now time.Time, e *Entry[T], reason certificate.Reason) {
 	switch reason {
 	case certificate.ReasonBelowThreshold, certificate.ReasonQuorumLost, certificate.ReasonEvidencePending, certificate.ReasonSealed:
 		if e.isRepeat {
-			q.sprays.addRefusals(now, e.key, 1)
+			q.sprays.recordRefusal(now, e.key)
 		}
 	}
 }

@@ -309,6 +309,24 @@ func TestSprayedKeyServesEachIdentityOncePerPeriod(t *testing.T) {
 	}
 }
 
+func TestSprayFromThousandsOfIdentitiesHasABoundedRate(t *testing.T) {
+	q, servedCount := newTestQueue(), 0
+	q.admitRound(0, "first")
+	q.popAll()
+	for index := range 10_000 {
+		q.now = q.now.Add(sprayPeriod / 1000)
+		if e := q.admitRound(0, fmt.Sprint("sprayer-", index)); e != nil {
+			q.popAll()
+			q.RecordReason(q.now, e, certificate.ReasonBelowThreshold)
+			q.Release(e)
+			servedCount++
+		}
+	}
+	if maxCount := sprayRefusalCount + turnBurst + 10*ownerTurnRate; servedCount > maxCount || servedCount < maxCount*9/10 {
+		t.Errorf("%d requests were served in 10 s, expected just under %d", servedCount, maxCount)
+	}
+}
+
 func BenchmarkAdmitCertificate(b *testing.B) {
 	q, request := NewQueue[int](NewPolicy(Config{})), Request{Client: "client"}
 	for e := new(Entry[int]); b.Loop(); *e = (Entry[int]{}) {

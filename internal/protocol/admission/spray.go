@@ -1,62 +1,88 @@
 package admission
 
 import (
+	"maps"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 )
 
-// SprayFilter limits the requests for a key that is sprayed with certificates below the threshold. Until the
-// end of the current sprayPeriod, each identity gets one more attempt, so no spray keeps another identity from the key.
-// An owner detects the spray, and a collector learns of it from the holds. The zero value is ready for use.
+// SprayFilter limits the attempts for a key that is sprayed with certificates below the threshold. Each identity gets one
+// per sprayPeriod, so a few cannot keep another from the key. An owner detects a spray by its refusals, and a collector
+// learns of it from the owners' holds. It ends after a sprayPeriod without a hold. The zero value is ready for use.
 type SprayFilter[K comparable] struct {
-	// period is aligned on the clock, so that the owners of a key usually serve the same requests.
-	period        time.Time
+	// refusalCounts are those since sweptAt.
 	refusalCounts map[K]int
-	turns         map[keyAndClient[K]]sprayTurn
+	sweptAt       time.Time
+	sprays        map[K]*spray
+}
+
+type spray struct {
+	endAt time.Time
+	// limiter bounds the turns of all identities together.
+	limiter *rate.Limiter
+	turns   map[string]sprayTurn
 }
 
 // sprayTurn counts the requests of one attempt, which asks an owner again after a decline or a disagreement.
 type sprayTurn struct {
+	endAt        time.Time
 	attemptID    uint64
 	requestCount int
 }
 
-type keyAndClient[K comparable] struct {
-	key    K
-	client string
-}
-
 // IsSprayed reports whether a request for key needs TakeTurn.
 func (f *SprayFilter[K]) IsSprayed(now time.Time, key K) bool {
-	if f.refusalCounts != nil && !now.Truncate(sprayPeriod).Equal(f.period) {
-		*f = SprayFilter[K]{}
+	if now.Sub(f.sweptAt) >= sprayPeriod {
+		f.refusalCounts, f.sweptAt = nil, now
+		maps.DeleteFunc(f.sprays, func(_ K, s *spray) bool { return !now.Before(s.endAt) })
 	}
-	return f.refusalCounts[key] >= sprayRefusalCount
+	s := f.sprays[key]
+	return s != nil && now.Before(s.endAt)
 }
 
-// TakeTurn reports whether attemptID is the first attempt of client since key is sprayed.
-func (f *SprayFilter[K]) TakeTurn(key K, client string, attemptID uint64) (isFirst bool) {
-	turn := f.turns[keyAndClient[K]{key, client}]
-	if turn.requestCount > 0 && turn.attemptID != attemptID || turn.requestCount >= clientwire.MaxRequestsPerAttempt {
+// TakeTurn reports whether a request of client for a sprayed key is served.
+func (f *SprayFilter[K]) TakeTurn(now time.Time, key K, client string, attemptID uint64) (isServed bool) {
+	s := f.sprays[key]
+	turn := s.turns[client]
+	if !now.Before(turn.endAt) && s.limiter.AllowN(now, 1) {
+		turn = sprayTurn{endAt: now.Add(sprayPeriod), attemptID: attemptID}
+	} else if !now.Before(turn.endAt) || turn.attemptID != attemptID || turn.requestCount >= clientwire.MaxRequestsPerAttempt {
+		s.endAt = now.Add(sprayPeriod)
 		return false
 	}
-	f.turns[keyAndClient[K]{key, client}] = sprayTurn{attemptID, turn.requestCount + 1}
+	turn.requestCount++
+	s.turns[client] = turn
 	return true
 }
 
 // RecordHold notes that an owner has answered client with HoldSpray. It retains key.
 func (f *SprayFilter[K]) RecordHold(now time.Time, key K, client string) {
-	f.addRefusals(now, key, sprayRefusalCount)
-	f.turns[keyAndClient[K]{key, client}] = sprayTurn{requestCount: clientwire.MaxRequestsPerAttempt}
+	f.extendSpray(now, key, collectorTurnRate).turns[client] = sprayTurn{endAt: now.Add(sprayPeriod), requestCount: clientwire.MaxRequestsPerAttempt}
 }
 
-func (f *SprayFilter[K]) addRefusals(now time.Time, key K, count int) {
+func (f *SprayFilter[K]) recordRefusal(now time.Time, key K) {
 	if f.IsSprayed(now, key) {
 		return
 	}
 	if f.refusalCounts == nil {
-		*f = SprayFilter[K]{period: now.Truncate(sprayPeriod), refusalCounts: make(map[K]int), turns: make(map[keyAndClient[K]]sprayTurn)}
+		f.refusalCounts = make(map[K]int)
 	}
-	f.refusalCounts[key] += count
+	if f.refusalCounts[key]++; f.refusalCounts[key] >= sprayRefusalCount {
+		delete(f.refusalCounts, key)
+		f.extendSpray(now, key, ownerTurnRate)
+	}
+}
+
+func (f *SprayFilter[K]) extendSpray(now time.Time, key K, turnRate rate.Limit) *spray {
+	if f.sprays == nil {
+		f.sprays = make(map[K]*spray)
+	}
+	if !f.IsSprayed(now, key) {
+		f.sprays[key] = &spray{limiter: rate.NewLimiter(turnRate, turnBurst), turns: make(map[string]sprayTurn)}
+	}
+	f.sprays[key].endAt = now.Add(sprayPeriod)
+	return f.sprays[key]
 }

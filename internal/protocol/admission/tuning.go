@@ -36,8 +36,13 @@ const (
 	rateSampleInterval, peakRateDecay = 100 * time.Millisecond, 0.95
 )
 
-// A key is sprayed once sprayRefusalCount of its repeats were refused in one sprayPeriod (spray.go).
-const sprayRefusalCount, sprayPeriod = 128, time.Second
+// Sprays (spray.go).
+const (
+	// A key is sprayed once sprayRefusalCount of its repeats were refused in one sprayPeriod.
+	sprayRefusalCount, sprayPeriod = 128, time.Second
+	// These are the attempts per second and key. A collector's are fewer, because every verifier may forward a spray.
+	ownerTurnRate, collectorTurnRate, turnBurst = 128, 16, 32
+)
 
 // The window (window.go, feedback.go).
 const (

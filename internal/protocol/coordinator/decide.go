@@ -77,6 +77,7 @@ func (c *Coordinator) isAwaitingEvidence(o *operation, pending bitset.Set) bool 
 	if pending != 0 && o.evidenceDeadline.IsZero() {
 		// A proof that arrives during the wait must not extend it, or the request would time out.
 		o.evidenceDeadline = c.host.Now.Add(maxEvidenceWait)
+		c.queue.RecordReason(c.host.Now, &o.entry, certificate.ReasonEvidencePending)
 	}
 	for index := range pending.All() {
 		signer := o.epoch.Members[index].PublicKey

@@ -63,17 +63,13 @@ func (c *Controller) GetOrAddFlow(key Key) *Flow {
 // IsSprayHeld reports whether the owners would hold a call of client because key is sprayed.
 // If not, it counts the call toward the limit of such a key.
 func (c *Controller) IsSprayHeld(key certificate.Key, client string) bool {
-	return c.sprays.IsSprayed(c.clock.Now(), key) && !c.sprays.TakeTurn(cloneKey(key), client, c.random.Uint64())
+	return c.sprays.IsSprayed(c.clock.Now(), key) && !c.sprays.TakeTurn(c.clock.Now(), key, client, c.random.Uint64())
 }
 
 // RecordSprayHold notes that a call of client has failed because key is sprayed.
 func (c *Controller) RecordSprayHold(key certificate.Key, client string) {
-	c.sprays.RecordHold(c.clock.Now(), cloneKey(key), client)
-}
-
-func cloneKey(key certificate.Key) certificate.Key {
 	key.Committee = strings.Clone(key.Committee)
-	return key
+	c.sprays.RecordHold(c.clock.Now(), key, client)
 }
 
 // CountFlows returns the number of flows in memory.
