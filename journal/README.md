@@ -93,6 +93,7 @@ Decisions:
 - [Ten thousand clients per verifier](decisions/client-connections.md)
 - [Session tickets](decisions/session-tickets.md)
 - [One overload policy](decisions/isolation.md)
+- [Overload from thousands of clients, and sprays](decisions/overload-control.md)
 - [Who owns the Go client's state](decisions/collector-ownership.md)
 - [Lost packets while a site is down](decisions/lost-packets.md)
 - [A gateway or a watch that cannot work says so](decisions/silent-clients.md)

@@ -36,6 +36,7 @@ type options struct {
 	lightCPUs                   string
 
 	validRate, sprayFactor float64
+	sprayClientCount       int
 	isSprayDirect          bool
 }
 
@@ -67,6 +68,7 @@ func main() {
 	flags.StringVar(&o.lightCPUs, "light-cpus", "", "pin the light clients to this CPU list")
 	flags.Float64Var(&o.validRate, "valid-rate", 3000, "valid certificates per second and group beside a spray")
 	flags.Float64Var(&o.sprayFactor, "spray-factor", 5, "the rate of a spray over --valid-rate")
+	flags.IntVar(&o.sprayClientCount, "spray-clients", 200, "the clients that send both the valid load and a spray")
 	flags.BoolVar(&o.isSprayDirect, "direct-spray", false, "spray by direct votes instead of through every verifier")
 	harness.ExecuteCommand(root)
 }

@@ -19,7 +19,6 @@ import (
 const (
 	// The first second warms the key tables, so the healthy period starts after it.
 	healthyStart, sprayStart, sprayEnd = time.Second, 4 * time.Second, 8 * time.Second
-	sprayClientCount                   = 200
 )
 
 // spray sends invalid or repeated certificates to two groups, from the clients of the valid load.
@@ -48,7 +47,7 @@ func (s spray) measure(ctx context.Context, o *options) (figures string, err err
 	if err != nil {
 		return "", err
 	}
-	config := newLoadConfig(2*o.validRate, sprayEnd, 4*time.Second, sprayClientCount)
+	config := newLoadConfig(2*o.validRate, sprayEnd, 4*time.Second, o.sprayClientCount)
 	config.Spray, config.SprayAt, config.SprayCount, config.ConflictRate = s.kind, sprayStart, int(o.sprayFactor*o.validRate), 0
 	config.WarmUp = 2 * time.Second
 	sender := &sprayer{spray: s}
