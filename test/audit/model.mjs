@@ -7,6 +7,8 @@ export const isAccepted = (call) => call.response?.verdict === 'VERDICT_ACCEPT';
 export const isRefused = (call) => call.response?.verdict === 'VERDICT_REFUSE';
 export const listSigners = (call, ...statuses) => (call.response?.signers ?? [])
   .filter(({ status }) => statuses.includes(status.replace('SIGNER_STATUS_', ''))).map(({ publicKey }) => publicKey);
+export const listRevokedSigners = (list, ...states) => list.response.revocationList.revocations
+  .filter(({ publicKey, state }) => publicKey && states.includes(state.replace('EVIDENCE_STATE_', ''))).map(({ publicKey }) => publicKey);
 
 // A view selects the registry updates that a call must, or may, have observed.
 export const getCertainView = (call) => (update) => update.end < call.start;
@@ -52,6 +54,9 @@ export class Model {
   // By public key: when a second digest was first sent, and when a response first showed stored evidence.
   equivocationTimes = new EarliestTimes();
   quarantineTimes = new EarliestTimes();
+  // By public key: when a response first showed a stored revocation.
+  revocationTimes = new EarliestTimes();
+  #revocations = new MultiMap();
   #ownersByKey = new Map();
   #committees = new Map();
   #parentEdges = new MultiMap();
@@ -72,10 +77,12 @@ export class Model {
     this.decisions = [...this.acceptances, ...this.refusals].filter((call) => call.committee);
     this.reads = this.eventsByType.get('GetRecord').filter((read) => read.response).map((read) => ({ ...read, key: formatKey(read.request) }));
     this.evidenceLists = this.eventsByType.get('evidenceList');
+    this.revocationLists = this.eventsByType.get('ListEvidence').filter(({ request, response }) => request.listRevocations && response);
     for (const call of this.calls) this.callsByKey.add(call.key, call);
     for (const call of this.acceptances) this.acceptancesByKey.add(call.key, call);
     for (const read of this.reads) this.#ownersByKey.set(read.key, read.response.owners);
     this.#indexEvidence();
+    this.#indexRevocations();
   }
 
   #addRegistryLine(line, update) {
@@ -85,6 +92,8 @@ export class Model {
       for (const parent of value.parents ?? []) this.#parentEdges.add(value.id, { parent, update });
     } else if (kind === 'committee') {
       this.#committees.set(`${value.name} ${value.epoch}`, { ...value, update });
+    } else if (kind === 'revoke') {
+      this.#revocations.add(value.signer, update);
     } else {
       this.#ranges.add(`${kind} ${value.committee} ${value.epoch}`, { ...value, update });
     }
@@ -110,6 +119,21 @@ export class Model {
     for (const { evidence, end } of this.evidenceLists) {
       for (const proof of evidence) if (proof.state === 'EVIDENCE_STATE_STORED') this.quarantineTimes.add(proof.publicKey, end);
     }
+  }
+
+  #indexRevocations() {
+    for (const call of this.calls) for (const signer of listSigners(call, 'REVOKED')) this.revocationTimes.add(signer, call.end);
+    for (const list of this.revocationLists) for (const signer of listRevokedSigners(list, 'STORED')) this.revocationTimes.add(signer, list.end);
+  }
+
+  // Whether the updates in view revoke the signer or one of its ancestors.
+  isRevoked(publicKey, view) {
+    return this.findAncestors(publicKey, view).some((id) => this.#revocations.get(id).some(view));
+  }
+
+  // Whether `registry apply` or a response had confirmed the signer's revocation when event started.
+  isRevocationConfirmed(publicKey, event) {
+    return this.revocationTimes.get(publicKey) < event.start || this.isRevoked(publicKey, getCertainView(event));
   }
 
   isMember(committee, publicKey) {

@@ -56,6 +56,12 @@ const MUTATIONS = [
     ...model.evidenceLists.map((list) => [list, { evidence: [] }]),
     ...model.calls.filter((call) => call.response).map((call) => [call.response, { signers: [] }]),
   ]],
+  ['revocation', 'no verifier applies a revocation that registry apply has confirmed', (model) => [
+    ...model.eventsByType.get('ListEvidence').map((event) => [event, { response: undefined }]),
+    ...model.calls.flatMap((call) => call.response?.signers ?? []).filter(({ status }) => status === 'SIGNER_STATUS_REVOKED').flatMap((signer) => changeStatus(signer, 'COUNTED')),
+  ]],
+  ['revocation', 'a signer that was never revoked is reported as revoked', (model) => changeStatus(findSigner(model.acceptances, 'COUNTED'), 'REVOKED')],
+  ['revocation', 'stored revocations disappear', (model) => [[model.revocationLists.at(-1).response.revocationList, { revocations: [] }]]],
   ['evidence', 'an honest signer is quarantined', (model) => changeStatus(findSigner(model.acceptances, 'COUNTED'), 'QUARANTINED')],
   ['evidence', 'a proof does not verify', (model) => [[model.evidenceLists.at(-1).evidence[0].statements[0], { headDigest: OTHER_DIGEST }]]],
   ['evidenceList', 'a stored proof disappears', (model) => [[model.evidenceLists.at(-1), { evidence: model.evidenceLists.at(-1).evidence.slice(1) }]]],

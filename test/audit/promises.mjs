@@ -1,5 +1,5 @@
 // One check per promise in README.md. Each yields [event, message] for every violation.
-import { formatKey, getCertainView, getPossibleView, isAccepted, isRefused, listSigners, MultiMap } from './model.mjs';
+import { formatKey, getCertainView, getPossibleView, isAccepted, isRefused, listRevokedSigners, listSigners, MultiMap } from './model.mjs';
 import { MESH_NAME, verifyStatement } from './statement.mjs';
 
 // A merge is 8 messages and a forward 2. The rest is slack for hedges.
@@ -22,6 +22,27 @@ function* checkQuarantine(model) {
   for (const call of model.decisions) {
     for (const signer of listSigners(call, 'COUNTED')) {
       if (model.quarantineTimes.get(signer) < call.start) yield [call, `counted ${signer}, quarantined at ${model.quarantineTimes.get(signer)} ms`];
+    }
+  }
+}
+
+function* checkRevocations(model) {
+  for (const call of model.decisions) {
+    for (const signer of listSigners(call, 'COUNTED', 'SHARED_LINEAGE')) {
+      if (model.isRevocationConfirmed(signer, call)) yield [call, `${signer} is eligible after its revocation was confirmed`];
+    }
+    for (const signer of listSigners(call, 'REVOKED')) {
+      if (!model.isRevoked(signer, getPossibleView(call))) yield [call, `reported ${signer} as revoked, which no update had revoked`];
+    }
+  }
+  const revokedSigners = [...model.signerIds.keys()].filter((signer) => model.isRevoked(signer, () => true));
+  for (const list of model.revocationLists) {
+    const storedSigners = new Set(listRevokedSigners(list, 'STORED'));
+    for (const signer of revokedSigners) {
+      if (!storedSigners.has(signer) && model.isRevocationConfirmed(signer, list)) yield [list, `the list lacks the stored revocation of ${signer}`];
+    }
+    for (const signer of listRevokedSigners(list, 'STORED', 'PENDING')) {
+      if (!model.isRevoked(signer, getPossibleView(list))) yield [list, `the list has ${signer}, which no update had revoked`];
     }
   }
 }
@@ -99,7 +120,7 @@ function* checkLineage(model) {
 function listAllowedStatuses(model, call, publicKey) {
   if (!model.isMember(call.committee, publicKey)) return ['NOT_MEMBER'];
   const statuses = call.validSigners.includes(publicKey) ? ['COUNTED', 'SHARED_LINEAGE'] : ['INVALID_SIGNATURE'];
-  return [...statuses, 'QUARANTINED', 'EVIDENCE_PENDING']; // checkEvidenceAuthenticity checks the last two.
+  return [...statuses, 'REVOKED', 'QUARANTINED', 'EVIDENCE_PENDING']; // checkRevocations and checkEvidenceAuthenticity check the last three.
 }
 
 function* checkVerdict(model) {
@@ -168,7 +189,8 @@ function* checkDetection(model) {
 
 function* checkEvidenceAuthenticity(model) {
   for (const call of model.calls) {
-    for (const signer of listSigners(call, 'QUARANTINED', 'EVIDENCE_PENDING')) {
+    const pendingSigners = listSigners(call, 'EVIDENCE_PENDING').filter((signer) => !model.isRevoked(signer, getPossibleView(call)));
+    for (const signer of [...listSigners(call, 'QUARANTINED'), ...pendingSigners]) {
       if (model.equivocationTimes.get(signer) > call.end) yield [call, `reported evidence against ${signer}, which had not equivocated`];
     }
   }
@@ -275,7 +297,7 @@ export const CHECKS = {
   P1: checkSingleAcceptance, P2: checkMajority, P3: checkQuarantine, P4: checkAgreement,
   P5: checkDurability, P6: checkMessageCount, P7: checkSprayIsolation, P8: checkLineage,
   verdict: checkVerdict, finality: checkRefusalFinality, reconciliation: checkReconciliation, detection: checkDetection,
-  evidence: checkEvidenceAuthenticity, evidenceList: checkEvidenceLists, record: checkRecordAuthenticity,
+  revocation: checkRevocations, evidence: checkEvidenceAuthenticity, evidenceList: checkEvidenceLists, record: checkRecordAuthenticity,
   seal: checkSeals, restore: checkRestores, exit: checkExits, receipt: checkReceipts, input: checkInputHandling, progress: checkProgress,
 };
 

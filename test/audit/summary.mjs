@@ -21,7 +21,7 @@ export function summarizeRun(model) {
   const answerableCalls = calls.filter((call) => call.responseMs !== undefined && !downtimes.some((outage) => outage.node === call.node && isOverlapping(outage, call)));
   const getMaximumMs = (field) => Math.round(answerableCalls.reduce((maximum, call) => Math.max(maximum, call[field]), 0));
   const hasQuorum = (call) => call.committee && !call.isSprayed
-    && model.computeWeight(call.validSigners.filter((signer) => model.quarantineTimes.get(signer) > call.start), getCertainView(call)) >= call.committee.threshold;
+    && model.computeWeight(call.validSigners.filter((signer) => model.quarantineTimes.get(signer) > call.start && !model.isRevocationConfirmed(signer, call)), getCertainView(call)) >= call.committee.threshold;
   const quorumCalls = new Set(calls.filter(hasQuorum));
   const countConflictKeys = (isMatch) => new Set([...quorumCalls].filter((call) => model.callsByKey.get(call.key)
     .some((other) => quorumCalls.has(other) && other.digest !== call.digest && isMatch(other, call))).map((call) => call.key)).size;
@@ -35,8 +35,10 @@ export function summarizeRun(model) {
       keysWithQuorumAfterAcceptance: countConflictKeys((earlier, call) => isAccepted(earlier) && earlier.end < call.start),
       responsesWithoutMajority: calls.filter((call) => call.response && model.lacksMajority(call)).length,
       decisionsAfterQuarantine: decisions.filter((call) => call.validSigners.some((signer) => model.quarantineTimes.get(signer) < call.start)).length,
+      decisionsAfterRevocation: decisions.filter((call) => call.validSigners.some((signer) => model.isRevocationConfirmed(signer, call))).length,
       decisionsWithClones: decisions.filter((call) => listSigners(call, 'SHARED_LINEAGE').length > 0).length,
       quarantinedSigners: model.quarantineTimes.size,
+      revokedSigners: model.revocationTimes.size,
       registryUpdates: eventsByType.get('apply').length,
       receipts: model.acceptances.filter((call) => call.response.receipt).length,
       recordReads: model.reads.length,

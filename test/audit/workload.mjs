@@ -11,9 +11,9 @@ const MAX_CONCURRENT_UPDATES = 2;
 const expandWeights = (weights) => Object.entries(weights).flatMap(([name, weight]) => createArray(weight, () => name));
 const ACTIONS = expandWeights({
   sendNewCertificate: 80, recheckAcceptance: 50, sendCloneQuorum: 8, sendForgery: 12, growQuorum: 8, readRecord: 20, readEvidence: 2,
-  sendMalformed: 2, sendUnknownEpoch: 2, raceConflicts: 2, contradictAcceptance: 1, sendMinorityConflict: 2, lowerWeight: 4,
+  readRevocations: 1, sendMalformed: 2, sendUnknownEpoch: 2, raceConflicts: 2, contradictAcceptance: 1, sendMinorityConflict: 2, lowerWeight: 4,
 });
-const UPDATES = expandWeights({ addLateParent: 3, sealRounds: 2 });
+const UPDATES = expandWeights({ addLateParent: 3, sealRounds: 2, revokeLineage: 3 });
 
 const getDecisionKey = ({ committee, epoch, round }) => ({ committee, epoch, round });
 
@@ -30,6 +30,7 @@ export class Workload {
   contested = [];
   keys = [];
   signers = [];
+  revocations = [];
   idCount = 0;
   openUpdateCount = 0;
 
@@ -41,7 +42,7 @@ export class Workload {
     const signer = createSigner(`signer-${this.idCount++}`, this.random.drawBytes());
     lines.push({ lineage: { id: `${signer.id}/machine`, parents } });
     lines.push({ lineage: { id: signer.id, parents: [`${signer.id}/machine`], publicKey: signer.publicKey } });
-    return signer;
+    return { ...signer, ancestors: [signer.id, `${signer.id}/machine`, ...parents] };
   }
 
   createCommittee(lines, members, threshold = THRESHOLD) {
@@ -69,9 +70,17 @@ export class Workload {
     const lines = images.map((id) => ({ lineage: { id } }));
     this.signers.push(...createArray(36, (index) => this.createSigner(lines, this.random.drawSample(images, index < 8 ? 1 + (index % 2) : 0))));
     const committees = createArray(8, () => this.createCommittee(lines, this.random.drawSample(this.signers.slice(-44), MEMBER_COUNT)));
+    if (this.revocations.length > 0) committees.push(this.createCommitteeWithRevokedMembers(lines));
     await this.mesh.applyRegistry(this.random.drawSample(lines));
     this.committees.push(...committees);
     await this.probeCommittees(committees);
+  }
+
+  // Its epoch may be on groups that have never served the revoked signer. One member is a new descendant of the revoked ID.
+  createCommitteeWithRevokedMembers(lines) {
+    const { id, signer } = this.random.drawElement(this.revocations.slice(this.random.drawElement([0, -2])));
+    const others = this.random.drawSample(this.signers.slice(-36), MEMBER_COUNT - 2);
+    return this.createCommittee(lines, [signer, this.createSigner(lines, [id]), ...others]);
   }
 
   drawCommittee() {
@@ -200,6 +209,10 @@ export class Workload {
     return this.mesh.recordEvent('evidenceList', { start, end: performance.now(), evidence }).evidence;
   }
 
+  readRevocations() {
+    return this.mesh.callMethod(this.drawJsonTarget(), 'ListEvidence', { listRevocations: true });
+  }
+
   waitForStoredEvidence() {
     return waitUntil('all evidence to be stored', async () => (await this.readEvidence())?.every(({ state }) => state === 'EVIDENCE_STATE_STORED'));
   }
@@ -229,12 +242,13 @@ export class Workload {
     return this.sendConflict(this.signRelease(this.changeDigest(this.drawAcceptance()), THRESHOLD + 1));
   }
 
-  // Gets epochs, acceptances and evidence that no earlier backup has.
+  // Gets epochs, acceptances, evidence and a revocation that no earlier backup has.
   async acceptAfterBackup() {
     const firstIndex = this.accepted.length;
     await this.registerCommittees();
     this.releasesAfterBackup = this.accepted.slice(firstIndex);
     await this.contradictAcceptance();
+    await this.revokeLineage(this.drawCommittee());
   }
 
   // Submits a second digest for releases of acceptAfterBackup, on every path, until action ends.
@@ -265,6 +279,15 @@ export class Workload {
     const [child, parent] = this.random.drawSample(committee.members, 2);
     await this.mesh.applyRegistry([{ lineage: { id: `${child.id}/machine`, parents: [`${parent.id}/machine`] } }]);
     await this.probeSigner(child.publicKey);
+  }
+
+  // Revokes a member's key, machine or image.
+  async revokeLineage(committee) {
+    const signer = this.random.drawElement(committee.members);
+    const id = this.random.drawElement(signer.ancestors);
+    await this.mesh.applyRegistry([{ revoke: { signer: id } }]);
+    this.revocations.push({ id, signer, committee });
+    await this.probeSigner(signer.publicKey);
   }
 
   async sealRounds(committee) {
@@ -322,9 +345,11 @@ export class Workload {
   // Decides every conflict, reads every key back, and sends the same certificates to all verifiers and services.
   async runFinalPhase() {
     this.mesh.phase = 'final';
+    const probes = this.revocations.map(({ committee }) => this.signRelease(this.createRelease(committee), MEMBER_COUNT));
     await runConcurrently(8, this.keys, (key) => this.callUntilDecided('GetRecord', key));
     const rechecks = this.random.drawSample(this.accepted, 15).map((release) => this.signRelease(release));
-    await runConcurrently(8, [...this.contested, ...rechecks], (certificate) => this.callUntilDecided('Verify', { certificate }));
+    await runConcurrently(8, [...this.contested, ...probes, ...rechecks], (certificate) => this.callUntilDecided('Verify', { certificate }));
+    await this.callUntilDecided('ListEvidence', { listRevocations: true });
     await this.waitForStoredEvidence();
     this.mesh.phase = 'agreement';
     for (const certificate of [...this.random.drawSample(this.contested, 15), ...rechecks]) {
