@@ -131,7 +131,7 @@ func TestRevocationOfASignerFails(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
 	signer := mesh.RegisterCommittee("eur").GetMemberID(0)
-	mesh.RunCommand(exitError, "identity", "revoke", signer).RequireText("nothing was revoked", "register the next epoch")
+	mesh.RunCommand(exitError, "identity", "revoke", signer).RequireText("nothing was revoked", `{"revoke": {"signer": "`+signer+`"}}`)
 	mesh.RunCommand(exitSuccess, "identity", "issue", signer, "--output", t.TempDir())
 	mesh.RunCommand(exitSuccess, "identity", "revoke", signer).RequireText("its signatures still count")
 	mesh.RunCommand(exitSuccess, "identity", "revoke", "administrator/misspelled").RequireText("check the spelling")

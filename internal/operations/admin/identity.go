@@ -107,13 +107,13 @@ func (a *Admin) RevokeIdentity(ctx context.Context, name string, allowNode bool,
 	return warnings, a.waitForLongestLog(ctx, statuses)
 }
 
-// checkRevokedName fails if name is only a lineage ID, because a revocation does not affect a signer.
+// checkRevokedName fails if name is only a lineage ID, because the revocation of a TLS name does not affect a signer.
 func (a *Admin) checkRevokedName(ctx context.Context, name string) (warnings []string, err error) {
 	state, err := a.FetchRegistry(ctx)
 	if err != nil {
 		return nil, err
 	}
-	const advice = "to stop a signer, register the next epoch of each of its committees without it, and seal their current epochs"
+	advice := fmt.Sprintf("to stop a signer, pass the line {\"revoke\": {\"signer\": %q}} to `qcmesh registry apply`", name)
 	isIssued := name == credentials.RoleAdministrator.String() || a.mesh.HasIssuedClient(name)
 	switch _, isLineageID := state.Lineage().FindNode(name); {
 	case isLineageID && isIssued:
