@@ -102,7 +102,7 @@ func TestMalformedRequestsNameTheFieldAndStoreNothing(t *testing.T) {
 
 	meshtest.RequireEqual(t, "record", mesh.postJSON(4, "GetRecord", `{"committee": "eur", "epoch": 1, "round": 1}`), jsonObject{
 		"owners":     []any{"node-0", "node-1", "node-2", "node-3", "node-4"},
-		"statements": []any{}, "possiblyAcceptedDigests": []any{}, "marks": []any{}, "historyIncomplete": false,
+		"statements": []any{}, "possiblyAcceptedDigests": []any{}, "marks": []any{}, "historyIncomplete": false, "unloggedSigners": []any{},
 	})
 	// A stored statement would conflict with this request, which is at both limits.
 	request := buildRequest(meshtest.SignFirst(committee, 1))
