@@ -19,6 +19,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/wilhaven/qcmesh/client"
+	"github.com/wilhaven/qcmesh/internal/base/endpoint"
 	"github.com/wilhaven/qcmesh/internal/base/logging"
 	"github.com/wilhaven/qcmesh/internal/node/api"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
@@ -37,9 +38,13 @@ type service struct {
 
 // Serve serves the mesh of config on listener until ctx ends. It needs no verifier
 // to be reachable when it starts, but fails if the first one reports a mesh that is too
-// large for the file descriptor limit. It closes listener. logger must not block.
-func Serve(ctx context.Context, listener net.Listener, config client.Config, logger *slog.Logger) error {
+// large for the file descriptor limit. It serves metrics and probes on metricsListener, unless
+// that is nil. It closes both listeners. logger must not block.
+func Serve(ctx context.Context, listener, metricsListener net.Listener, config client.Config, logger *slog.Logger) error {
 	defer listener.Close()
+	if metricsListener != nil {
+		defer metricsListener.Close()
+	}
 	limit, err := readDescriptorLimit()
 	if err != nil {
 		return err
@@ -68,7 +73,13 @@ func Serve(ctx context.Context, listener net.Listener, config client.Config, log
 		}
 	})
 
-	handler := api.NewHandler(service{api.Verifier{Backend: &backend{internals.Router, internals.Directory, logger}}, reads})
+	metrics := newCallMetrics()
+	if metricsListener != nil {
+		logger.Info("serving metrics", "address", metricsListener.Addr().String())
+		background.Go(func() { serveMetrics(ctx, metricsListener, newMetricsHandler(ctx, metrics, reads), logger) })
+	}
+
+	handler := api.NewHandler(service{api.Verifier{Backend: &backend{internals.Router, internals.Directory, logger, metrics}}, reads})
 	activity := new(activity)
 	server, limited := newServer(admitRequests(handler, listener.Addr(), activity), evictingListener{listener, internals}, activity)
 	server.ErrorLog = logging.NewErrorLog(logger, "HTTP server error")
@@ -105,7 +116,7 @@ func checkNotFromBrowser(r *http.Request) error {
 	if origin := r.Header.Get("Origin"); origin != "" {
 		return fmt.Errorf("header Origin is %.100q, expected none: the gateway does not serve web pages", origin)
 	}
-	if _, isLoopback := parseLoopbackHost((&url.URL{Host: r.Host}).Hostname()); !isLoopback {
+	if _, isLoopback := endpoint.ParseLoopbackHost((&url.URL{Host: r.Host}).Hostname()); !isLoopback {
 		return fmt.Errorf("header Host is %.100q, expected localhost or a loopback IP address", r.Host)
 	}
 	return nil

@@ -51,6 +51,18 @@ type bodyLine struct {
 	HeadHash []byte  `json:"headHash,omitempty"`
 }
 
+func newHeaderLine(message *qcmeshv1.Genesis) *headerLine {
+	return &headerLine{
+		Version: formatVersion, Mesh: message.GetMesh(), AuthorityPublicKey: message.GetAuthorityPublicKey(), RecoveryPublicKey: message.GetRecoveryPublicKey(),
+		Replicas: int(message.GetReplicas()), GroupCount: int(message.GetGroupCount()),
+	}
+}
+
+// ConvertGenesis validates the genesis in a verifier's response.
+func ConvertGenesis(message *qcmeshv1.Genesis) (registry.Genesis, error) {
+	return newHeaderLine(message).buildGenesis()
+}
+
 func (h *headerLine) buildGenesis() (registry.Genesis, error) {
 	genesis := registry.Genesis{Anchor: authority.Anchor{Mesh: h.Mesh}, Replicas: h.Replicas, GroupCount: h.GroupCount}
 	switch {
@@ -74,10 +86,7 @@ type Writer struct {
 
 // NewWriter writes the first line to output.
 func NewWriter(output io.Writer, message *qcmeshv1.Genesis) (*Writer, error) {
-	header := headerLine{
-		Version: formatVersion, Mesh: message.GetMesh(), AuthorityPublicKey: message.GetAuthorityPublicKey(), RecoveryPublicKey: message.GetRecoveryPublicKey(),
-		Replicas: int(message.GetReplicas()), GroupCount: int(message.GetGroupCount()),
-	}
+	header := newHeaderLine(message)
 	genesis, err := header.buildGenesis()
 	if err != nil {
 		return nil, err

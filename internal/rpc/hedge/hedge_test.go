@@ -26,6 +26,7 @@ func TestCallAny(t *testing.T) {
 		{[]string{"recovering", "unreachable"}, 0, "recovering: unavailable: not ready after 0s"},
 		{[]string{"recovering", "unreachable"}, retryInterval, "recovering after 500ms"},
 		{[]string{"unreachable"}, retryInterval, "unreachable: connection refused after 1m0s"},
+		{[]string{"slow", "slow"}, 0, "no answer from slow, slow after 1m0s"},
 		{nil, 0, "no verifier has answered after 0s"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
