@@ -94,6 +94,7 @@ Decisions:
 - [Session tickets](decisions/session-tickets.md)
 - [A group's restart with 10,000 clients](decisions/group-restart.md)
 - [One overload policy](decisions/isolation.md)
+- [Overload from thousands of clients, and sprays](decisions/overload-control.md)
 - [Who owns the Go client's state](decisions/collector-ownership.md)
 - [Lost packets while a site is down](decisions/lost-packets.md)
 - [A gateway or a watch that cannot work says so](decisions/silent-clients.md)

@@ -79,21 +79,26 @@ func (c *Collector) handleAbstention(link *Link, m *clientwire.Abstention) {
 		return
 	}
 	if a, slot := c.attempts.takeAnswer(link, m.ID); a != nil {
+		a.feedback[slot] = m.Load
 		if m.IsMisrouted || m.Reason == certificate.ReasonUnknownCommittee {
 			c.Directory.ForgetEpoch(a.call.Certificate.Key)
 			a.isMisrouted = true
 			a.serving |= bitset.Only(slot)
 		} else if m.IsKeySpecific {
+			a.isSprayed = a.isSprayed || failure.IsOverloaded()
 			a.serving |= bitset.Only(slot)
 		} else if m.Reason == certificate.ReasonNoMajority && m.Rejection == "" {
 			a.disconnected |= bitset.Only(slot) // It may be ready by the next progress check.
 		}
 		if m.IsDeclined && a.phase == phaseVoting && a.optional.slots.Has(slot) {
 			a.optional.declined |= bitset.Only(slot)
+			a.flow.RecordDecline(&a.feedback)
 			c.advanceVoting(a)
 		} else {
-			c.failSlot(a, slot, failure, m.Load)
+			c.failSlot(a, slot, failure)
 		}
+	} else {
+		c.flows.HandleLateReply(m.ID, link.Node, m.Load, m.IsDeclined)
 	}
 	if link.HasOwner() && c.lastResultAt.After(link.VotedAt) { // other owners decide without this one
 		c.lookups.HandleMissingVote(link)
@@ -122,10 +127,10 @@ func (c *Collector) HandleClose(link *Link, cause error) {
 	for _, id := range affected {
 		if a, slot := c.attempts.takeAnswer(link, id); a != nil {
 			a.disconnected |= bitset.Only(slot)
-			if a.phase == phaseVoting && link.MayRedialAtOnce() && a.repair.requestCounts[slot] < maxRequestsPerOwner {
+			if a.phase == phaseVoting && link.MayRedialAtOnce() && a.repair.requestCounts[slot] < clientwire.MaxRequestsPerAttempt {
 				c.askOwners(a, bitset.Only(slot), true)
 			}
-			c.failSlot(a, slot, failure, clientwire.LoadNormal)
+			c.failSlot(a, slot, failure)
 		}
 	}
 }

@@ -28,7 +28,6 @@ func (c *Coordinator) decide(o *operation) {
 	if valid.Count() < majority || c.log.GetSplitView() != nil {
 		return
 	}
-	c.sampleLatency(o)
 	c.clearInFlight(o)
 	facts := c.getFacts(o)
 	decision := verdict.Evaluate(&facts)
@@ -78,6 +77,7 @@ func (c *Coordinator) isAwaitingEvidence(o *operation, pending bitset.Set) bool 
 	if pending != 0 && o.evidenceDeadline.IsZero() {
 		// A proof that arrives during the wait must not extend it, or the request would time out.
 		o.evidenceDeadline = c.host.Now.Add(maxEvidenceWait)
+		c.queue.RecordReason(c.host.Now, &o.entry, certificate.ReasonEvidencePending)
 	}
 	for index := range pending.All() {
 		signer := o.epoch.Members[index].PublicKey
