@@ -70,6 +70,8 @@ func OpenMesh(t testing.TB, meshDirectory string) *Mesh {
 }
 
 func superviseMesh(t testing.TB, supervisor *supervisor.Supervisor) *Mesh {
+	// The first call registers the removal of all of the test's directories, which must run after the nodes have stopped.
+	t.TempDir()
 	t.Cleanup(func() {
 		for _, process := range supervisor.ListProcesses() {
 			if t.Failed() {
