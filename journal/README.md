@@ -94,6 +94,7 @@ Decisions:
 - [Session tickets](decisions/session-tickets.md)
 - [A group's restart with 10,000 clients](decisions/group-restart.md)
 - [One overload policy](decisions/isolation.md)
+- [Overload from thousands of clients, and sprays](decisions/overload-control.md)
 - [Who owns the Go client's state](decisions/collector-ownership.md)
 - [Lost packets while a site is down](decisions/lost-packets.md)
 - [A gateway or a watch that cannot work says so](decisions/silent-clients.md)
@@ -548,6 +549,7 @@ Decisions:
 - [Commits that share no sector](decisions/commit-journal.md)
 - [Committing a slow log directly](decisions/direct-commit.md)
 - [A commit thread outside Go's scheduler](decisions/commit-thread.md)
+- [An interval between reads](decisions/read-interval.md)
 - [A full disk could neither be pruned nor started on](decisions/full-disk-reserve.md)
 - [Storage commit path](decisions/storage-commit.md)
 - [Storage index](decisions/storage-index.md)
