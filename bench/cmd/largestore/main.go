@@ -129,7 +129,7 @@ func (b *benchmark) startFilledMesh(ctx context.Context, o *options, basePort in
 	b.initialRuns = b.listFiles("*.run")
 	b.evictStores()
 	start := time.Now()
-	if err := errors.Join(b.StartAll(""), b.WaitUntilReady(ctx)); err != nil {
+	if err := errors.Join(b.StartAll(""), b.resumeAndWait(ctx)); err != nil {
 		return err
 	}
 	b.startedAt = start
@@ -143,6 +143,17 @@ func (b *benchmark) startFilledMesh(ctx context.Context, o *options, basePort in
 		o.decisionCount, o.signatureCount, o.dayCount, o.replicaCount, readStoreSize(ctx, b.nodes[0]), len(b.listFiles("*"))/len(b.nodes),
 		time.Since(setUpStart).Seconds(), startDuration.Seconds())
 	return nil
+}
+
+// resumeAndWait signs the statement that filled stores need at their first start.
+func (b *benchmark) resumeAndWait(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	go waitUntil(ctx, func() bool { //nolint:errcheck // WaitUntilReady reports a failure.
+		_, err := b.runCommand(ctx, "resume", "--yes")
+		return err == nil && b.GetProcess(measuredNode).CheckReady(ctx) == nil
+	})
+	return b.WaitUntilReady(ctx)
 }
 
 // runSteps prints one line per step, with the latencies of the load during it.

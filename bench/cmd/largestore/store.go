@@ -71,30 +71,34 @@ func (h *history) buildBatches(ctx context.Context, fingerprintKey *record.Finge
 	}
 }
 
+// openStore opens the store of a stopped node with that node's journal, which it creates if necessary.
+func openStore(node *config.Node, options storage.Options) (*storage.Store, error) {
+	owner := host.NewIdentity(node.Genesis, node.ID)
+	options.JournalDirectory, options.Owner, options.GetTimes = node.GetAnchorDirectory(), codec.Append(nil, &owner), host.GetRecordTimes
+	store, err := storage.Open(node.DataDirectory, options)
+	if err != nil {
+		return nil, err
+	}
+	if err := store.ReleaseJournal(); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	return store, nil
+}
+
 // fillStore writes the history to the store of a node that has never run.
 func (h *history) fillStore(ctx context.Context, node *config.Node) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	journalDirectory, err := os.MkdirTemp(filepath.Dir(node.DataDirectory), "fill-journal-")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(journalDirectory)
 	var durableEnd atomic.Uint64
-	store, err := storage.Open(node.DataDirectory, storage.Options{
-		OnDurable:        func(end storage.Position) { durableEnd.Store(uint64(end)) },
-		OnFailure:        cancel,
-		JournalDirectory: journalDirectory,
-		GetTimes:         host.GetRecordTimes,
+	store, err := openStore(node, storage.Options{
+		OnDurable: func(end storage.Position) { durableEnd.Store(uint64(end)) },
+		OnFailure: cancel,
 	})
 	if err != nil {
 		return err
 	}
 	if end := store.GetEnd(); end != 0 {
 		return errors.Join(fmt.Errorf("the log in %s has %d bytes, expected 0", node.DataDirectory, end), store.Close())
-	}
-	if err := store.ReleaseJournal(); err != nil {
-		return errors.Join(err, store.Close())
 	}
 	batches := make(chan chan []storedRecord, runtime.GOMAXPROCS(0))
 	go h.buildBatches(ctx, &node.FingerprintKey, batches)
@@ -117,6 +121,13 @@ func (h *history) fillStores(ctx context.Context, nodes []*config.Node) error {
 		if err == nil {
 			err = cloneStore(nodes[0].DataDirectory, node.DataDirectory)
 		}
+		var clone *storage.Store
+		if err == nil {
+			clone, err = openStore(node, storage.Options{})
+		}
+		if err == nil {
+			err = clone.Close()
+		}
 	}
 	return err
 }
@@ -124,8 +135,7 @@ func (h *history) fillStores(ctx context.Context, nodes []*config.Node) error {
 // auditStore compares sampleCount random retained decisions with the store of a stopped node.
 // Verdicts cannot show what one owner lacks, because the other owners outvote it.
 func (h *history) auditStore(node *config.Node, sampleCount int, extra ...decision) error {
-	owner := host.NewIdentity(node.Genesis, node.ID)
-	store, err := storage.Open(node.DataDirectory, storage.Options{JournalDirectory: node.GetAnchorDirectory(), Owner: codec.Append(nil, &owner), GetTimes: host.GetRecordTimes})
+	store, err := openStore(node, storage.Options{})
 	if err != nil {
 		return err
 	}
