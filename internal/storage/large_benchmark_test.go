@@ -32,6 +32,11 @@ func (f *countingFS) Open(path string) (File, error) {
 	return countingFile{file, f}, err
 }
 
+func (f *countingFS) Create(path string) (File, error) {
+	file, err := f.OSFS.Create(path)
+	return countingFile{file, f}, err
+}
+
 func (f *countingFS) OpenUncached(path string) (File, error) {
 	file, err := f.OSFS.OpenUncached(path)
 	return countingFile{file, f}, err
