@@ -49,6 +49,7 @@ Bugs:
 - [A deleted or lagging marker was not repaired](bugs/marker-is-not-repaired.md)
 - [A marker that could not be renamed forced a restore](bugs/marker-outlives-its-stop.md)
 - [A group started as a new mesh on three newly installed witnesses](bugs/new-witnesses-start-empty-group.md)
+- [A rolled-back registry group confirmed another group's first start](bugs/rolled-back-registry-confirms-first-start.md)
 - [Old votes cause a false rollback alarm (open)](bugs/old-votes-cause-false-alarm.md)
 - [Outdated replies set a usable disk aside](bugs/outdated-replies-set-disk-aside.md)
 - [An anchor that was overwritten in place stayed old](bugs/overwritten-anchor.md)

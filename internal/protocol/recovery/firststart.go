@@ -51,11 +51,14 @@ func (r *Recovery) listFirstStartGroups() []topology.GroupID {
 	return []topology.GroupID{next, last}
 }
 
-// findMissingFirstStartGroup returns a group of which neither all owners have answered, nor a majority with intact disks.
+// findMissingFirstStartGroup returns a group of which neither a majority has answered from intact disks, nor all
+// owners, most of them from intact or new disks. Any other disk may be a backup from before the first epoch.
 func (r *Recovery) findMissingFirstStartGroup() (group topology.GroupID, isMissing bool) {
 	layout, a := r.host.Layout, &r.run
 	for _, group := range r.listFirstStartGroups() {
-		if answers := a.witnesses[group]; !a.hasFirstStartStatement && answers.intact.Count() < layout.Majority() && answers.all.Count() < layout.Replicas {
+		answers := a.witnesses[group]
+		isNewMesh := answers.all.Count() == layout.Replicas && (answers.intact|answers.unused).Count() >= layout.Majority()
+		if !a.hasFirstStartStatement && answers.intact.Count() < layout.Majority() && !isNewMesh {
 			return group, true
 		}
 	}

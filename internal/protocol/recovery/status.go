@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
@@ -142,7 +143,9 @@ func (r *Recovery) describeWait() string {
 		return fmt.Sprintf("%d trusted owners (%d found; %s)%s",
 			h.Layout.Majority(), r.countOwners(reserved, quorum.Unvouched).TrustedCount, r.describeUncounted(missing), r.describeAddress())
 	case isFirstStart && lacksGroup:
-		return fmt.Sprintf("answers from group %d, to show that this is a first start (none from %s)", group, r.listOwners(group, r.getUnansweredWitnesses(group)))
+		answers := r.run.witnesses[group]
+		uncounted := (bitset.Only(h.Layout.Replicas) - 1) &^ answers.intact &^ answers.unused
+		return fmt.Sprintf("answers from group %d, to show that this is a first start (none from a trusted or new disk of %s)", group, r.listOwners(group, uncounted))
 	}
 	return "its peers to check their disks"
 }

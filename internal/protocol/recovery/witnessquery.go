@@ -54,8 +54,8 @@ func (r *Recovery) ListObservations() (observations []wire.Observation) {
 // witnessAnswers has the owners of one group that have answered a recovery.
 type witnessAnswers struct {
 	all quorum.Slots
-	// intact are those whose disks have been active, and are not known to be stale.
-	intact quorum.Slots
+	// intact are those that are active, or trusted on a disk that has been active. unused are those with new disks.
+	intact, unused quorum.Slots
 }
 
 // listAskedGroups returns the other groups that may have this group's reports, or that a first start must ask.
@@ -95,7 +95,7 @@ func (r *Recovery) queryWitnesses() {
 	for _, group := range r.listAskedGroups() {
 		asked := r.getUnansweredWitnesses(group)
 		if missing, isMissing := r.findMissingFirstStartGroup(); isMissing && missing == group && r.getTrust() == quorum.New {
-			asked = ^r.run.witnesses[group].intact // A new disk may have become active.
+			asked = ^r.run.witnesses[group].intact // Another disk may have become active.
 		}
 		r.host.Broadcast(group, ^asked, &wire.WitnessQuery{ID: r.run.queryID})
 	}
@@ -111,7 +111,8 @@ func (r *Recovery) handleWitnessQuery(from host.Peer, m *wire.WitnessQuery) {
 // sendObservations returns the reports of a node's group to that node.
 func (r *Recovery) sendObservations(to host.Peer, id wire.RequestID) {
 	h, group := r.host, r.host.Layout.Group(to.Node)
-	reply := &wire.WitnessReply{ID: id, HasHistory: r.hasLoggedHistory(group), MayLackHistory: r.state.KnownStale || r.isDiskNew()}
+	reply := &wire.WitnessReply{ID: id, HasHistory: r.hasLoggedHistory(group), IsNew: r.isDiskNew() && !r.state.KnownStale}
+	reply.MayLackHistory = r.isDiskNew() || !h.Active && r.getTrust() != quorum.Trusted
 	if group == h.Group {
 		reply.Fenced = h.Vector[h.Layout.Slot(to.Node)]
 	}
@@ -151,6 +152,8 @@ func (r *Recovery) handleWitnessReply(from host.Peer, m *wire.WitnessReply) {
 		answers := a.witnesses[group]
 		if answers.all |= slot; !m.MayLackHistory {
 			answers.intact |= slot
+		} else if m.IsNew {
+			answers.unused |= slot
 		}
 		a.witnesses[group], a.hasHistory = answers, a.hasHistory || m.HasHistory
 	}

@@ -28,8 +28,10 @@ type WitnessReply struct {
 	Fenced quorum.Incarnation
 	// HasHistory is as in ReserveReply, for the receiver's group.
 	HasHistory bool
-	// MayLackHistory means that the sender's disk is known stale, or was never active.
+	// MayLackHistory means that the sender's disk was never active, or that the sender is neither active nor trusted.
 	MayLackHistory bool
+	// IsNew means that the sender's disk was never active, and is not known to be stale.
+	IsNew bool
 }
 
 func (*WitnessReply) Kind() Kind { return kindWitnessReply }
@@ -40,4 +42,5 @@ func (m *WitnessReply) Code(c *codec.Coder) {
 	codec.Uint64(c, &m.Fenced)
 	c.Bool(&m.HasHistory)
 	c.Bool(&m.MayLackHistory)
+	c.Bool(&m.IsNew)
 }

@@ -95,3 +95,28 @@ func TestResumeMakesNoFirstStart(t *testing.T) {
 		s.restoreMesh()
 	})
 }
+
+// The registry group returns to before the first epoch, and the other group to its installation. If that group
+// started, it would accept a second digest once the latest disks of the registry group were back.
+func TestRolledBackRegistryGroupConfirmsNoFirstStart(t *testing.T) {
+	t.Parallel()
+	for _, hasUndeclaredAnchors := range []bool{false, true} {
+		s := &scenario{newMesh(meshConfig{replicas: 6, groupCount: 2, hasUndeclaredAnchors: hasUndeclaredAnchors}, rand.New(rand.NewPCG(*firstSeed, 0)), nil), t}
+		if err := catchViolation(func() {
+			s.waitUntilSettled()
+			registryOwners, backups := s.getOwners(0), collectImages(s.getOwners(0))
+			s.applyUpdate(buildScenarioEpoch(scenarioKey.Epoch))
+			s.decideAll(s.moveToGroup(certificateX, 1))
+			s.isOperatorAbsent = true
+			s.crashAllNodes()
+			for index, n := range registryOwners {
+				n.replaceDisk(backups[index])
+			}
+			s.reinstallNodes(s.getOwners(1)...)
+			startNodes(registryOwners...)
+			s.requireNoFirstStart(s.nodes...)
+		}); err != nil {
+			t.Errorf("hasUndeclaredAnchors=%t: %v", hasUndeclaredAnchors, err)
+		}
+	}
+}

@@ -46,6 +46,8 @@ func init() {
 		mutant{"rule 4: a first start without every owner", []edit{{firstStart, " || r.getReserved() != r.getOtherOwners()", ""}}},
 		mutant{"rule 4: a first start despite an epoch", []edit{{firstStart, " || r.hasHistory() ||", " ||"}}},
 		mutant{"rule 4: a first start that asks only the next group", []edit{{firstStart, "{topology.RegistryGroup, witnessGroup}", "{witnessGroup}"}}},
+		mutant{"rule 4: a first start on the answers of stale disks", []edit{{firstStart, "(answers.intact|answers.unused).Count()", "answers.all.Count()"}}},
+		mutant{"rule 4: a first start on the answers of unvouched disks", []edit{{"protocol/recovery/witnessquery.go", "!h.Active && r.getTrust() != quorum.Trusted", "r.state.KnownStale"}}},
 		mutant{"rule 4: a first start on the answers of new witnesses", []edit{{firstStart, "answers.intact.Count()", "answers.all.Count()"}}},
 
 		mutant{"rule 6: a copied journal is trusted", []edit{{disk, "anchor.State == host.AnchorCopied || ", ""}}},
