@@ -76,3 +76,12 @@ The first run of b4805cc did not finish connecting in time. No run had a wrong a
 | The worst second from its return, with another site cut off 2 s later | 100 | 10,000 with 3,659 timeouts; 2,350 | 78, 151, 76 |
 
 The goal of 60 ms is missed for the first six or seven seconds, by the first calls described above. The last row holds only for an outage under 5 minutes and Linux 6.15 or later.
+
+## The cost in a healthy mesh
+
+No ping is sent there, but each call's first vote moves its timer. `qcmesh load` on two busy CPUs took 384 to 723 µs per certificate at 333 a second, and 255 to 273 at 3,300.
+A build without that timer was 5 to 7% cheaper at 333 a second in one series of four rounds, relative to the verifiers' CPU time, and no cheaper in another of five.
+Setting the timer once, at the call's start, gained nothing. Nor did leaving the router's timer running while it is idle.
+
+A profile at 3,300 a second left little else to gain in the client itself: 40% of the time was in `sendto` and `recvfrom`, which on loopback include the receiver's
+TCP input, 14% in TLS, 15% in the collector, and 14% in Go's scheduler and the generator's pacing.
