@@ -55,6 +55,8 @@ type Admin struct {
 	identity credentials.Identity
 	// isReader is set if there is no admin directory, and so no key and no journal.
 	isReader bool
+	// isClient is set if the identity may lack the methods of an auditor.
+	isClient bool
 	// logSource, if set, is the node whose log is read as it is, because the registry group may have no majority.
 	logSource *topology.NodeID
 	// journalDirectory, if set, replaces the admin directory's journal.
