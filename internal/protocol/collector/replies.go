@@ -14,7 +14,13 @@ import (
 // HandleConnect reports the identity in the TLS certificate at the other end of
 // link. After an error the driver must close the connection without sending.
 func (c *Collector) HandleConnect(link *Link, node topology.NodeID, generation topology.KeyGeneration) error {
-	return c.pool.HandleConnect(link, node, generation)
+	if err := c.pool.HandleConnect(link, node, generation); err != nil {
+		return err
+	}
+	if group, isReconnected := c.pool.FindReconnectedGroup(link); isReconnected {
+		c.flows.HandleReconnect(group)
+	}
+	return nil
 }
 
 // HandleFrame processes a frame from link. After an error the driver must close the connection.
@@ -73,19 +79,26 @@ func (c *Collector) handleAbstention(link *Link, m *clientwire.Abstention) {
 		return
 	}
 	if a, slot := c.attempts.takeAnswer(link, m.ID); a != nil {
+		a.feedback[slot] = m.Load
 		if m.IsMisrouted || m.Reason == certificate.ReasonUnknownCommittee {
 			c.Directory.ForgetEpoch(a.call.Certificate.Key)
 			a.isMisrouted = true
 			a.serving |= bitset.Only(slot)
 		} else if m.IsKeySpecific {
+			a.isSprayed = a.isSprayed || failure.IsOverloaded()
 			a.serving |= bitset.Only(slot)
+		} else if m.Reason == certificate.ReasonNoMajority && m.Rejection == "" {
+			a.disconnected |= bitset.Only(slot) // It may be ready by the next progress check.
 		}
 		if m.IsDeclined && a.phase == phaseVoting && a.optional.slots.Has(slot) {
 			a.optional.declined |= bitset.Only(slot)
+			a.flow.RecordDecline(&a.feedback)
 			c.advanceVoting(a)
 		} else {
-			c.failSlot(a, slot, failure, m.Load)
+			c.failSlot(a, slot, failure)
 		}
+	} else {
+		c.flows.HandleLateReply(m.ID, link.Node, m.Load, m.IsDeclined)
 	}
 	if link.HasOwner() && c.lastResultAt.After(link.VotedAt) { // other owners decide without this one
 		c.lookups.HandleMissingVote(link)
@@ -114,7 +127,10 @@ func (c *Collector) HandleClose(link *Link, cause error) {
 	for _, id := range affected {
 		if a, slot := c.attempts.takeAnswer(link, id); a != nil {
 			a.disconnected |= bitset.Only(slot)
-			c.failSlot(a, slot, failure, clientwire.LoadNormal)
+			if a.phase == phaseVoting && link.MayRedialAtOnce() && a.repair.requestCounts[slot] < clientwire.MaxRequestsPerAttempt {
+				c.askOwners(a, bitset.Only(slot), true)
+			}
+			c.failSlot(a, slot, failure)
 		}
 	}
 }
