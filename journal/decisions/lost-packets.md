@@ -77,6 +77,27 @@ The first run of b4805cc did not finish connecting in time. No run had a wrong a
 
 The goal of 60 ms is missed for the first six or seven seconds, by the first calls described above. The last row holds only for an outage under 5 minutes and Linux 6.15 or later.
 
+After the changes to flow control and redialing, b529839 ran three times on that machine type, with 1 to 14 s withheld. p99 was 24 ms with all sites up, and 73 ms over the 14 s of the cut:
+72 to 82 in its first five seconds, and 54 to 55 afterwards. The worst second of the second cut had 75 ms in each run. One run of a build without `TCP_RTO_MAX_MS`, which stands for an older kernel, had
+the same first cut, but 1,100, 1,070, 773 and 336 ms in the second. Its clients have to dial the returning owners, and a lost SYN takes 1 s.
+
+## One failed owner
+
+One site without loss, and otherwise as above: e1d2bac, three runs. The goal is 1.25 times the healthy p99, from the first second. Cells have p99 in ms.
+
+| Phase | Whole phase | First second | Worst second |
+|---|---|---|---|
+| Healthy, 3 s | 4.8, 6.1, 4.2 | | 6.1, 6.8, 5.2 |
+| Slow: runs a tenth of the time, 3 s | 4.6, 4.2, 5.5 | 4.4, 3.5, 5.7 | 4.8, 4.6, 6.3 |
+| Paused, 12 s | 4.3, 4.0, 5.0 | 5.2, 4.0, 5.1 | 5.3, 5.1, 7.0 |
+| Resumed, 3 s | 8.0, 15.4, 7.7 | **10.7, 21.4, 7.8** | 10.7, 21.4, 10.7 |
+| Killed, 3 s | 4.3, 2.8, 3.3 | 4.4, 3.0, 3.9 | 4.6, 3.0, 3.9 |
+| Refilling about 75,000 records, 5 s | 5.2, 5.1, 7.2 | **10.8, 6.0, 20.4** | 10.8, 6.6, 20.4 |
+
+A slow, paused or killed owner stays within the variation of healthy seconds, because no call waits for it. b4805cc did the same in its two quiet runs, so the pings are not the cause.
+The owner's return misses the goal for a second or two. The first guess was the handshakes of 10,000 clients, but one run with 200 clients had 10.9 and 17.3 ms there too.
+That leaves the owner's copy of the records that it has missed. Its peers read them, and it writes them to the one disk that all six share in this benchmark. These two were not separated.
+
 ## The cost in a healthy mesh
 
 No ping is sent there, but each call's first vote moves its timer. `qcmesh load` on two busy CPUs took 384 to 723 µs per certificate at 333 a second, and 255 to 273 at 3,300.
