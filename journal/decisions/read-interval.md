@@ -55,6 +55,20 @@ With key tables and the interval, on a third machine. A star marks a run in whic
 
 Only the last is kept. At 24,000/s the host withheld too much time to compare them; the best run had a p99 of 11.8 ms.
 
+## What remains
+
+Shares of one owner's time without IFMA and before key tables, one profile each. The profile at 3,000/s also waited for the commit in flight. A saturated owner was not profiled.
+
+| | 333/s | 3,000/s | 14,000/s |
+|---|--:|--:|--:|
+| Signatures and their tables | 40% | 47% | 57% |
+| The commit thread, and the loop's calls to it | 19% | 12% | 5% |
+| Waits, Go's scheduler and its monitor | 14% | 14% | 10% |
+| Sockets and TLS | 12% | 11% | 11% |
+| Protocol, store and the rest | 15% | 16% | 17% |
+
+At 333/s a request wakes an owner's threads about 3.5 times, and three is the least that this design allows. At 3,000/s six owners' signatures alone took 650 µs, so half of e26886b's 1,633 needs fewer checks.
+
 ## Wrong guesses
 
 - Waiting for the commit in flight looked free, and needs no timer. It gained nothing, because at this rate a commit collects only two requests.
