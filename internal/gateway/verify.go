@@ -55,7 +55,9 @@ func (b *backend) Submit(ctx context.Context, request *api.Request) {
 	if stripes := b.directory.FindStripes(call.Certificate.Key); stripes != nil {
 		target = destination{group: stripes.Locate(call.Certificate.Key), isKnown: true}
 	}
-	getConnection(ctx).queue.addSubmission(ctx, target, &submission{call: call, arrival: arrival, start: b.router.Start})
+	b.router.PrecheckLater(call, func(call *collector.Call) {
+		getConnection(ctx).queue.addSubmission(ctx, target, &submission{call: call, arrival: arrival, start: b.router.Start})
+	})
 }
 
 // logHold has a message for each reason, because the logger limits the rate of each message.

@@ -28,6 +28,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/precheck"
 	"github.com/wilhaven/qcmesh/internal/protocol/recovery"
 	"github.com/wilhaven/qcmesh/internal/protocol/registrylog"
 	"github.com/wilhaven/qcmesh/internal/protocol/replica"
@@ -56,6 +57,7 @@ type Verifier struct {
 	*host.Host
 	Log         *registrylog.Log
 	Recovery    *recovery.Recovery
+	Auditor     *precheck.Auditor
 	Replica     *replica.Replica
 	Coordinator *coordinator.Coordinator
 	Voter       *voter.Voter
@@ -90,8 +92,9 @@ func New(config Config, now time.Time) *Verifier {
 	disk := v.loadOwnStore(config)
 	v.stopIfRevoked()
 	v.Recovery = recovery.New(v.Host, v.Log, disk)
-	v.Replica = replica.New(v.Host, v.Log, v.Recovery, disk, config.FingerprintKey)
-	v.Coordinator = coordinator.New(v.Host, v.Log, v.Replica, config.Coordinator)
+	v.Auditor = precheck.NewAuditor(v.Host, config.Coordinator.Signatures)
+	v.Replica = replica.New(v.Host, v.Log, v.Auditor, v.Recovery, disk, config.FingerprintKey)
+	v.Coordinator = coordinator.New(v.Host, v.Log, v.Replica, v.Auditor, config.Coordinator)
 	v.Voter = voter.New(v.Host, v.Log, v.Coordinator)
 	return v
 }

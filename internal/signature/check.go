@@ -8,6 +8,11 @@ type Check struct {
 	Valid     bool // set by VerifyBatch
 }
 
+// BatchVerifier sets the Valid field of each check. It is safe for concurrent use.
+type BatchVerifier interface {
+	VerifyBatch(checks []Check)
+}
+
 // GetR returns the encoded point R, the first half of the signature.
 func (c *Check) GetR() *[32]byte { return (*[32]byte)(c.Signature[:32]) }
 

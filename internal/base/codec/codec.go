@@ -186,6 +186,28 @@ func (c *Coder) String(value *string) {
 	}
 }
 
+// TrailingString codes the last field of a value, and omits it if it is empty. A decoder without that field then still accepts the value.
+func (c *Coder) TrailingString(value *string) {
+	if c.HasInput() || !c.decoding && *value != "" {
+		if c.String(value); *value == "" {
+			c.Fail("a trailing string is empty, expected it to be omitted")
+		}
+	} else if c.decoding {
+		*value = ""
+	}
+}
+
+// TrailingBool is TrailingString for a Boolean, which it omits if it is false.
+func (c *Coder) TrailingBool(value *bool) {
+	if c.HasInput() || !c.decoding && *value {
+		if c.Bool(value); !*value {
+			c.Fail("a trailing Boolean is false, expected it to be omitted")
+		}
+	} else if c.decoding {
+		*value = false
+	}
+}
+
 // Slice codes a count and each element, which must take at least one byte.
 // Decoding reuses the capacity of values.
 func Slice[T any](c *Coder, values *[]T, codeElement func(*T, *Coder)) {

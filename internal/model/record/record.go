@@ -15,6 +15,8 @@
 // Void marks follow the others, and have bit 32 of the bitmask set. A mark with several signer sets is
 // followed by one element for each, with the same digest. The time of a re-check is one more element
 // after the marks, with the last mark's digest and no members. If bit 33 is set, a reported time and client end the element.
+//
+// A store may also have a record whose statements only a client has checked (stored.go).
 package record
 
 import (
@@ -232,5 +234,9 @@ func (r *Record) ComputeFingerprint(key *FingerprintKey) uint64 {
 	if r.RecheckUnixMilli != 0 {
 		input = binary.LittleEndian.AppendUint64(input, r.RecheckUnixMilli)
 	}
+	return computeKeyedHash(key, input)
+}
+
+func computeKeyedHash(key *FingerprintKey, input []byte) uint64 {
 	return siphash.Hash(binary.LittleEndian.Uint64(key[:8]), binary.LittleEndian.Uint64(key[8:]), input)
 }

@@ -21,6 +21,8 @@ type Lookup struct {
 	// AddressBookVersion is that of the last complete list of nodes that the client
 	// has. A page includes the list only if the verifier's is newer.
 	AddressBookVersion uint64
+	// IncludeMeshName asks for LookupReply.MeshName.
+	IncludeMeshName bool
 }
 
 func (*Lookup) getKind() kind { return kindLookup }
@@ -31,6 +33,7 @@ func (m *Lookup) Code(c *codec.Coder) {
 	codec.Key(&m.Key, c)
 	codec.Uint(c, &m.FirstEpochID)
 	codec.Uint(c, &m.AddressBookVersion)
+	c.TrailingBool(&m.IncludeMeshName)
 }
 
 // Node says where a verifier's API port is.
@@ -61,6 +64,8 @@ type LookupReply struct {
 	Placements         []Placement
 	// NextEpochID continues a page. It equals EpochCount on the last one.
 	NextEpochID, EpochCount uint32
+	// MeshName is empty unless the Lookup has asked for it.
+	MeshName string
 }
 
 func (*LookupReply) getKind() kind { return kindLookupReply }
@@ -88,4 +93,5 @@ func (m *LookupReply) Code(c *codec.Coder) {
 	})
 	codec.Uint(c, &m.NextEpochID)
 	codec.Uint(c, &m.EpochCount)
+	c.TrailingString(&m.MeshName)
 }

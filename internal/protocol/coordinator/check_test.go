@@ -17,7 +17,7 @@ func (stalledEnvironment) Offload(host.WorkKind, func(), func()) {}
 func TestQueuedRequestStartsBeforeItsDeadline(t *testing.T) {
 	h := &host.Host{Now: time.Unix(1_800_000_000, 0)}
 	h.Environment = stalledEnvironment{}
-	c := New(h, nil, nil, Config{WorkerCount: 2})
+	c := New(h, nil, nil, nil, Config{WorkerCount: 2})
 	addRequests := func(count int, deadline time.Time) {
 		for range count {
 			o := &operation{Request: new(Request), epoch: new(registry.Epoch), deadline: deadline}

@@ -31,8 +31,8 @@ type attempt struct {
 }
 
 // startWithinQuota starts the first attempt of o, or holds o if its signers have no quota left.
-func (c *Coordinator) startWithinQuota(o *operation, stored *record.Record) {
-	if c.applyQuota(o, stored) {
+func (c *Coordinator) startWithinQuota(o *operation, stored *record.Stored) {
+	if c.applyQuota(o, c.auditor.Authenticate(o.key, stored, o.statements)) {
 		c.startAttempt(o)
 	} else {
 		c.finish(o, c.buildHold(certificate.ReasonOverloaded))

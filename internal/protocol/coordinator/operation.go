@@ -11,6 +11,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/verdict"
 	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/protocol/precheck"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
@@ -37,6 +38,9 @@ type operation struct {
 	isLoading bool
 	// isUnrecorded means that the key is sealed, and that the quota allows no new record.
 	isUnrecorded bool
+	// treatment says whether statements are verified. isRequeued means that o has needed a second check of signatures.
+	treatment  precheck.Treatment
+	isRequeued bool
 	checked
 	voting
 
@@ -60,10 +64,12 @@ func (c *Coordinator) getFacts(o *operation) verdict.Facts {
 
 // dispatchOperation continues o after its signature checks, as a vote or as a coordination.
 func (c *Coordinator) dispatchOperation(o *operation) {
+	if o.IsPrechecked && o.hasInvalidSignature {
+		c.auditor.ReportForgery(o.Client, o.Certificate.Key)
+	}
 	if o.outsiders == 0 {
 		if o.outsiders, o.unknownKeys = c.findOutsiders(o); o.outsiders != 0 {
-			c.clearInFlight(o)
-			c.enqueue(o)
+			c.requeueOperation(o)
 			return
 		}
 	}
@@ -120,6 +126,12 @@ func (c *Coordinator) finish(o *operation, result *certificate.Result) {
 // releaseOperation removes o from the queue and the indexes. It must run
 // before o is answered, because it computes the load that the answer reports.
 func (c *Coordinator) releaseOperation(o *operation) {
+	c.removeDispatched(o)
+	o.Load = o.entry.Load
+	c.queue.Release(&o.entry)
+}
+
+func (c *Coordinator) removeDispatched(o *operation) {
 	c.clearInFlight(o)
 	if o.attempt.id != 0 {
 		delete(c.byRequestID, o.attempt.id)
@@ -127,8 +139,6 @@ func (c *Coordinator) releaseOperation(o *operation) {
 			last.index, c.dispatched[o.index] = o.index, last
 		}
 	}
-	o.Load = o.entry.Load
-	c.queue.Release(&o.entry)
 }
 
 // recycleOperation keeps the memory of an answered operation for a later request.
@@ -141,10 +151,10 @@ func (c *Coordinator) recycleOperation(o *operation) {
 
 // loadRecordLater passes the operation's record to resume, unless the operation
 // times out first. The operation must have an attempt ID.
-func (c *Coordinator) loadRecordLater(o *operation, resume func(*operation, *record.Record)) {
+func (c *Coordinator) loadRecordLater(o *operation, resume func(*operation, *record.Stored)) {
 	id, start := o.attempt.id, c.host.Now
 	o.isLoading = true
-	isQueued := c.replica.LoadRecordLater(o.key, func(stored *record.Record) {
+	isQueued := c.replica.LoadStoredLater(o.key, func(stored *record.Stored) {
 		if o.attempt.id == id {
 			o.entry.Load.QueueTime += c.host.Now.Sub(start)
 			o.isLoading = false

@@ -48,6 +48,8 @@ const (
 	checksPerQueue = 128
 	// checksPerProof is the cost of a proof, in signature checks of a batch.
 	checksPerProof = 16
+	// checksPerSkippedRequest is what a prechecked request counts there, for the work after its batch.
+	checksPerSkippedRequest = 2
 )
 
 // maxOpenReads bounds the memory of reads, and the linear search for a reply's read.

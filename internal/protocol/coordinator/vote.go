@@ -10,6 +10,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/verdict"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/protocol/precheck"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
@@ -92,7 +93,7 @@ func (c *Coordinator) advanceVote(o *operation) {
 
 func (c *Coordinator) loadAndVote(o *operation) {
 	o.stage = stageRecord
-	if stored := c.replica.FindCachedRecord(o.key); stored != nil {
+	if stored := c.replica.FindCachedStored(o.key); stored != nil {
 		c.castVote(o, stored)
 		return
 	}
@@ -102,7 +103,7 @@ func (c *Coordinator) loadAndVote(o *operation) {
 // castVote joins the certificate into stored, evaluates it, and queues the vote. If a
 // signer has evidence that is not in the registry log, the collector gets the proofs at
 // once, and castVote runs again when they are stored.
-func (c *Coordinator) castVote(o *operation, stored *record.Record) {
+func (c *Coordinator) castVote(o *operation, stored *record.Stored) {
 	switch {
 	case !c.replica.IsServing():
 		c.finish(o, c.buildHold(certificate.ReasonNoMajority))
@@ -110,13 +111,14 @@ func (c *Coordinator) castVote(o *operation, stored *record.Record) {
 	case c.host.Registry.IsSuspended(o.epoch, o.Certificate.Round):
 		c.finish(o, c.buildSuspensionHold(o.Request))
 		return
-	case c.host.IsBacklogged(), !c.applyQuota(o, stored):
+	case c.host.IsBacklogged():
 		c.finish(o, c.buildHold(certificate.ReasonOverloaded))
 		return
 	}
-	c.merge = wire.Merge{Key: o.key, Statements: o.getMergedStatements(), Conflicts: o.conflicts.Sets, Client: o.Client}
-	c.merge.Checkpoint.Size = o.epoch.Version
-	merged := c.replica.MergeRecord(o.epoch, &c.merge, stored)
+	merged := c.mergeOwnRecord(o, stored)
+	if merged == nil {
+		return
+	}
 	o.conflicts.Join(&record.Record{Sets: merged.Conflicts})
 	c.addUnrecorded(o.Client, o.listUnrecorded(), o.selectSignatures(o.unknownKeys))
 
@@ -147,6 +149,39 @@ func (c *Coordinator) castVote(o *operation, stored *record.Record) {
 	c.buildVote(o, &facts, decision, marks)
 	o.stage = stageSync
 	c.queueVote(o)
+}
+
+// mergeOwnRecord joins the statements of o into stored. It returns nil if it has held or requeued o instead.
+func (c *Coordinator) mergeOwnRecord(o *operation, stored *record.Stored) *wire.MergeReply {
+	if c.mayStoreUnverified(o, stored) {
+		if o.treatment == precheck.Skip {
+			c.auditor.RecordUncheckedVote()
+		}
+		return c.replica.MergeUnverified(o.epoch, c.buildOwnMerge(o), stored)
+	}
+	if o.treatment == precheck.Skip {
+		c.requeueOperation(o)
+		return nil
+	}
+	o.treatment = precheck.Verify // also for a later castVote
+	authentic := c.auditor.Authenticate(o.key, stored, o.statements)
+	if !c.applyQuota(o, authentic) {
+		c.finish(o, c.buildHold(certificate.ReasonOverloaded))
+		return nil
+	}
+	isNewKey := stored.IsEmpty()
+	merged := c.replica.MergeRecord(o.epoch, c.buildOwnMerge(o), authentic)
+	if o.IsPrechecked && isNewKey && merged.Endorsed {
+		c.auditor.RecordVerifiedMark(o.epoch.ID)
+	}
+	return merged
+}
+
+// buildOwnMerge returns a value that is valid until the next merge.
+func (c *Coordinator) buildOwnMerge(o *operation) *wire.Merge {
+	c.merge = wire.Merge{Key: o.key, Statements: o.getMergedStatements(), Conflicts: o.conflicts.Sets, Client: o.Client}
+	c.merge.Checkpoint.Size = o.epoch.Version
+	return &c.merge
 }
 
 // listProofs returns one proof against each of members. It prefers a conflict on the

@@ -60,7 +60,8 @@ const (
 // values and a second layout of registry entries, so a store of version 1 needs no conversion.
 // Version 3 adds the signer sets of marks, the table of disputes, the list of lost records, peers' revocations and SpaceStatements.
 // Version 4 moves the replica's state to a new key, with its trust and without reports.
-const formatVersion format = 4
+// Version 5 adds unverified records.
+const formatVersion format = 5
 
 type format uint32
 

@@ -81,7 +81,7 @@ func (a *Adoption) isAuthentic(signed authority.Signed) bool {
 func (a *Adoption) checkFingerprint(key *record.FingerprintKey) {
 	h := a.host
 	for _, summary := range a.sample {
-		var stored record.Record
+		var stored record.Stored
 		if summary.Key.Space >= host.FirstMetadataSpace || !h.Load(summary.Key, &stored) {
 			continue
 		}

@@ -24,7 +24,8 @@ var orphansKey = storage.Key{Space: host.SpaceOrphans}
 // that registered the epoch is lost, the record is an orphan, and a restore can give its ID
 // to another epoch. The record's signatures show whether it has.
 type salvageState struct {
-	// orphans has the key of one record for each epoch ID that the log lacks.
+	// orphans has, for each epoch ID that the log lacks, the key of one verified record if there is one. An unverified record only
+	// reserves the ID: it may be forged, and under another epoch it counts as forged.
 	orphans []storage.Key
 	// proofs may exist nowhere else. They wait for saveSalvageState.
 	proofs []certificate.Evidence
@@ -67,8 +68,10 @@ func (l *Log) scanSalvagedStore() {
 					s.proofs = append(s.proofs, listEntryProofs(entry.Data)...)
 				}
 			case key.Space < host.FirstMetadataSpace && key.Space >= h.Registry.EpochCount() && !isSampled[key.Space]:
-				if orphan := new(record.Record); h.Load(key, orphan) && len(orphan.Sets) > 0 {
-					s.orphans, isSampled[key.Space] = append(s.orphans, key), true
+				if orphan := new(record.Stored); h.Load(key, orphan) && len(orphan.Record.Sets) > 0 {
+					if _, isReserved := isSampled[key.Space]; !isReserved || !orphan.IsUnverified {
+						s.orphans, isSampled[key.Space] = append(s.orphans, key), !orphan.IsUnverified
+					}
 				}
 			}
 		}
@@ -112,8 +115,8 @@ func (l *Log) checkOrphans() {
 		if key.Space >= h.Registry.EpochCount() {
 			return false
 		}
-		epoch, orphan := h.FindEpoch(key), new(record.Record)
-		if epoch.ID != registry.CompactedEpochID && h.Load(key, orphan) && !l.isSignedFor(epoch, key.Round, &orphan.Sets[0]) {
+		epoch, orphan := h.FindEpoch(key), new(record.Stored)
+		if epoch.ID != registry.CompactedEpochID && h.Load(key, orphan) && !orphan.IsUnverified && !l.isSignedFor(epoch, key.Round, &orphan.Record.Sets[0]) {
 			l.failAsObsolete(fmt.Errorf("epoch ID %d is %s/%d, but its salvaged records are of another epoch", key.Space, epoch.Name, epoch.Number), 0)
 		}
 		return true

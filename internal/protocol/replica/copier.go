@@ -187,14 +187,14 @@ func (r *Replica) handleFetchReply(slot int, m *wire.FetchReply) {
 			s.acceptReply(&s.fetches[index], &header, r.host.Now)
 		}
 	}
-	var copied record.Record
+	var copied record.Stored
 	for position, stored := range m.Records {
 		following := &m.Records[min(position+2, len(m.Records)-1)]
 		r.host.Store.Prefetch(following.Key)
 		prefetch.Slice(following.Value)
 		r.host.Decode(stored.Key, stored.Value, &copied)
 		if r.host.Err() == nil && !r.skipOrphan(slot, stored.Key) {
-			if own := r.FindCachedRecord(stored.Key); own != nil {
+			if own := r.FindCachedStored(stored.Key); own != nil {
 				r.joinCopiedRecord(stored.Key, own, &copied)
 			} else {
 				openCount++
@@ -207,9 +207,9 @@ func (r *Replica) handleFetchReply(slot int, m *wire.FetchReply) {
 
 // joinCopiedRecordLater never calls done if the loader's queue is full. The fetch then times out.
 func (r *Replica) joinCopiedRecordLater(stored wire.StoredRecord, done func()) {
-	copied := new(record.Record)
+	copied := new(record.Stored)
 	r.host.Decode(stored.Key, bytes.Clone(stored.Value), copied)
-	r.LoadRecordLater(stored.Key, func(own *record.Record) {
+	r.LoadStoredLater(stored.Key, func(own *record.Stored) {
 		r.joinCopiedRecord(stored.Key, own, copied)
 		done()
 	})

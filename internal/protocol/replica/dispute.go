@@ -163,7 +163,7 @@ func (r *Replica) handleDisputeReply(slot int, m *wire.ReadReply) {
 		r.disputes.removeDispute(d.disputeKey)
 	case (d.refusing & d.tally.GetValid()).Count() >= h.Layout.Majority():
 		delete(r.disputes.byID, d.id)
-		r.LoadRecordLater(d.Key, func(stored *record.Record) { r.voidMark(d, stored) }) // If the queue is full, the next read repeats this.
+		r.loadRecordLater(d.Key, func(stored *record.Record) { r.voidMark(d, stored) }) // If the queue is full, the next read repeats this.
 	}
 }
 

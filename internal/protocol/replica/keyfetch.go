@@ -46,9 +46,9 @@ func (r *Replica) joinFetchedRecord(m *wire.ReadReply) {
 		return
 	}
 	key, retained := r.keyFetches[index].key, wire.Clone(m)
-	r.LoadRecordLater(key, func(stored *record.Record) {
+	r.LoadStoredLater(key, func(stored *record.Stored) {
 		if r.IsServing() && !r.host.IsBacklogged() {
-			r.joinCopiedRecord(key, stored, &retained.Record)
+			r.joinCopiedRecord(key, stored, &record.Stored{Record: retained.Record})
 		}
 	})
 }

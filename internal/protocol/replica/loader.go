@@ -18,17 +18,17 @@ type loader struct {
 
 type load struct {
 	key   storage.Key
-	done  func(*record.Record)
+	done  func(*record.Stored)
 	value []byte
 }
 
-// loadRecord returns the record at key, and may wait for the disk. The record
+// loadStored returns the value at key, and may wait for the disk. The value
 // aliases the store's buffer, so it is valid only until the next store access.
-func (r *Replica) loadRecord(key storage.Key) *record.Record {
+func (r *Replica) loadStored(key storage.Key) *record.Stored {
 	return r.decodeRecord(key, r.host.Get(key))
 }
 
-func (r *Replica) decodeRecord(key storage.Key, value []byte) *record.Record {
+func (r *Replica) decodeRecord(key storage.Key, value []byte) *record.Stored {
 	r.scratch.Reset()
 	if value != nil {
 		r.host.Decode(key, value, &r.scratch)
@@ -36,8 +36,8 @@ func (r *Replica) decodeRecord(key storage.Key, value []byte) *record.Record {
 	return &r.scratch
 }
 
-// FindCachedRecord is loadRecord, but returns nil instead of waiting for the disk, or for the relations of the key's epoch.
-func (r *Replica) FindCachedRecord(key storage.Key) *record.Record {
+// FindCachedStored is loadStored, but returns nil instead of waiting for the disk, or for the relations of the key's epoch.
+func (r *Replica) FindCachedStored(key storage.Key) *record.Stored {
 	if !r.IsResolved(r.host.FindEpoch(key)) {
 		return nil
 	}
@@ -47,15 +47,20 @@ func (r *Replica) FindCachedRecord(key storage.Key) *record.Record {
 	return nil
 }
 
-// LoadRecordLater calls done in a later event, with the record as it is then. It
+// LoadStoredLater calls done in a later event, with the value as it is then. It
 // never calls done if it returns false, or if the node fails first. It may not if ResolveLater is at its limit.
-func (r *Replica) LoadRecordLater(key storage.Key, done func(*record.Record)) (isQueued bool) {
+func (r *Replica) LoadStoredLater(key storage.Key, done func(*record.Stored)) (isQueued bool) {
 	l := &r.loader
 	if len(l.queue) >= maxQueuedLoads {
 		return false
 	}
 	l.queue = append(l.queue, load{key: key, done: done})
 	return true
+}
+
+// loadRecordLater is LoadStoredLater with the authenticated record.
+func (r *Replica) loadRecordLater(key storage.Key, done func(*record.Record)) {
+	r.LoadStoredLater(key, func(stored *record.Stored) { done(r.auditor.Authenticate(key, stored)) })
 }
 
 func (r *Replica) startLoads() {
@@ -96,7 +101,7 @@ func (r *Replica) startLoadBatch(batch []load) {
 
 // finishChangedLoad reads again a record that may have been written during its load. After a slow load, that may be out of memory too.
 func (r *Replica) finishChangedLoad(loaded load) {
-	if stored := r.FindCachedRecord(loaded.key); stored != nil {
+	if stored := r.FindCachedStored(loaded.key); stored != nil {
 		loaded.done(stored)
 	} else {
 		r.loader.queue = append(r.loader.queue, loaded)

@@ -116,15 +116,18 @@ func (r *Replica) repairRecord(lost storage.Summary, received []wire.StoredRecor
 	if index < 0 {
 		return false
 	}
-	var copied record.Record
+	var copied record.Stored
 	if h.Decode(lost.Key, received[index].Value, &copied); h.Err() != nil || copied.ComputeFingerprint(&r.fingerprintKey) != lost.Fingerprint {
 		return false
 	}
-	r.joinCopiedRecord(lost.Key, r.loadRecord(lost.Key), &copied)
+	r.joinCopiedRecord(lost.Key, r.loadStored(lost.Key), &copied)
+	if len(copied.Record.VoidMarks) == 0 {
+		return true
+	}
 	// A fingerprint omits void marks. The lost record may have had them in place of marks that this
 	// node's cursors have passed in other logs, so it takes them as marks, and proves them void again.
-	stored := r.loadRecord(lost.Key)
-	r.saveRecord(h.FindEpoch(lost.Key), lost.Key, stored, stored.JoinVoidMarks(&copied))
+	stored := r.auditor.Authenticate(lost.Key, r.loadStored(lost.Key))
+	r.saveRecord(h.FindEpoch(lost.Key), lost.Key, stored, stored.JoinVoidMarks(&copied.Record))
 	return true
 }
 

@@ -65,10 +65,14 @@ func (v *Voter) handleLookup(session Session, m *clientwire.Lookup) {
 }
 
 func (v *Voter) newLookupReply(m *clientwire.Lookup) *clientwire.LookupReply {
-	return &clientwire.LookupReply{
+	reply := &clientwire.LookupReply{
 		ID: m.ID, Replicas: v.host.Layout.Replicas, AddressBookVersion: v.log.GetAddressBook().Version,
 		EpochCount: v.host.Registry.EpochCount(),
 	}
+	if m.IncludeMeshName {
+		reply.MeshName = v.host.Genesis.Anchor.Mesh
+	}
+	return reply
 }
 
 func (v *Voter) buildPage(m *clientwire.Lookup) *clientwire.LookupReply {

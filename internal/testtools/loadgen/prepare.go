@@ -43,7 +43,7 @@ func Prepare(ctx context.Context, meshDirectory string, config Config, progress 
 	if err != nil {
 		return nil, err
 	}
-	clientConfig.Coordinated = config.Coordinated
+	clientConfig.Coordinated, clientConfig.Precheck = config.Coordinated, config.Precheck
 	run := &Run{progress: progress, administrator: administrator, endpoints: clientConfig.Endpoints}
 	fmt.Fprintf(progress, "Signing %d certificates\n", config.countPerShard(config.Rate, config.WarmUp+config.Duration))
 	run.Workload, err = newWorkloadWithSecret(administrator.Mesh(), administrator.DeriveSecret("load signers"), config)

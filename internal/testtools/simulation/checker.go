@@ -92,6 +92,10 @@ func (k *checker) checkResult(c *call) {
 		k.mesh.liars.checkResult(c)
 		return
 	}
+	if c.isFalseAcceptance() {
+		k.mesh.mark(falseAcceptance)
+		return
+	}
 	if c.isDecided() {
 		c.reachedCount = c.decider.countReachedOwners(c)
 	}
@@ -101,6 +105,7 @@ func (k *checker) checkResult(c *call) {
 		k.checkWeight(c, counted)
 		k.checkAcceptance(c, history)
 		history.accepted = c
+		k.mesh.markIf(acceptanceAfterForgery, history.hasStoredForgery)
 		k.checkMarkDurability(history)
 		k.checkVoidMarks(history)
 		k.checkSealedRefusals(history)
@@ -227,6 +232,9 @@ func (k *checker) checkListedDigests(c *call, history *keyHistory) {
 }
 
 func (k *checker) checkRead(key certificate.Key, start promises, view *coordinator.RecordView, err error) {
+	if epoch := k.findEpoch(key); err == nil && epoch != nil && epoch.ID != registry.CompactedEpochID {
+		k.mesh.checkStatements(epoch, key, &view.Record)
+	}
 	switch {
 	case errors.Is(err, coordinator.ErrUnknownCommittee) && start.stored.getThreshold(key) > 0:
 		reportViolation("majority reads", "%s was registered before a read that reported: %v", key, err)

@@ -77,6 +77,10 @@ const (
 	declinedVote
 	recoveredLostSegment
 	countedForgedVote
+	// Only RunPrecheckSchedule reaches the situations from here on.
+	falseAcceptance
+	acceptanceAfterForgery
+	unverifiedCopyInRecovery
 	situationCount
 )
 
@@ -153,6 +157,10 @@ var situationNames = [situationCount]string{
 	declinedVote:            "an owner declined an optional request",
 	recoveredLostSegment:    "a later frame caused the retransmission of a lost one",
 	countedForgedVote:       "an acceptance needed both honest and forged votes",
+
+	falseAcceptance:          "a majority endorsed a forgery without a check",
+	acceptanceAfterForgery:   "a certificate was accepted for a key that a forgery had taken",
+	unverifiedCopyInRecovery: "a recovery copied an unverified record",
 }
 
 func (s Situation) String() string { return situationNames[s] }

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -144,11 +143,9 @@ func (k *checker) checkLogDurability(group topology.GroupID) {
 }
 
 func (k *checker) loadDurableRecord(d *disk, key certificate.Key) *record.Record {
-	loaded := new(record.Record)
-	if stored := d.findRecord(storage.Key{Space: k.findEpoch(key).ID, Round: key.Round}); stored != nil {
-		if err := codec.Decode(stored.value, loaded); err != nil {
-			reportViolation("the disk format", "record of %s: %v", key, err)
-		}
+	loaded, epoch := new(record.Record), k.findEpoch(key)
+	if stored := d.findRecord(storage.Key{Space: epoch.ID, Round: key.Round}); stored != nil {
+		loaded, _ = decodeRecord(epoch, key, stored.value)
 	}
 	return loaded
 }

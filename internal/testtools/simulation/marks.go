@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/storage"
@@ -33,9 +32,12 @@ func (s markSet) checkWrite(p *process, storageKey storage.Key, value []byte) {
 		return
 	}
 	key := certificate.Key{Committee: epoch.Name, Epoch: epoch.Number, Round: storageKey.Round}
-	var written record.Record
-	if err := codec.Decode(value, &written); err != nil {
-		reportViolation("the disk format", "record of %s: %v", key, err)
+	written, isUnverified := decodeRecord(epoch, key, value)
+	p.mesh.checkStatements(epoch, key, written)
+	if isUnverified {
+		p.mesh.markIf(unverifiedCopyInRecovery, !p.verifier.Active)
+		history := p.mesh.checker.getOrAddHistory(key)
+		history.hasStoredForgery = history.hasStoredForgery || len(written.Sets) == 0
 	}
 	for _, mark := range written.VoidMarks {
 		for _, mark.Members = range written.ListSignerSets(&mark) {
@@ -70,7 +72,7 @@ func (k *checker) observeVoidMark(epoch *registry.Epoch, key certificate.Key, ma
 func (k *checker) checkVoidMarks(history *keyHistory) {
 	for _, void := range k.voided {
 		for _, c := range history.calls {
-			isAccepted := c.result != nil && c.result.Verdict == certificate.VerdictAccept && k.mesh.liars == nil
+			isAccepted := c.result != nil && c.result.Verdict == certificate.VerdictAccept && k.mesh.liars == nil && !c.isFalseAcceptance()
 			if isAccepted && c.key == void.key && c.digest == void.digest && c.valid&^void.valid == 0 {
 				reportViolation("possiblyAcceptedDigests", "%s accepted %s, whose mark is void", c.decider, c.submission)
 			}

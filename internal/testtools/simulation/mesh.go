@@ -119,6 +119,9 @@ type mesh struct {
 	services, clients []*service
 	serviceRate       float64
 	liars             *liars
+	// forgers are the services that send forgeries as prechecked. hasPrechecks is set once any service may precheck.
+	forgers      []*service
+	hasPrechecks bool
 
 	now    time.Duration
 	events eventQueue

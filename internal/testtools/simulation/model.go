@@ -73,6 +73,8 @@ type keyHistory struct {
 	signed, equivocators signerSet
 	accepted             *call
 	refused              []*call
+	// hasStoredForgery means that an owner has written a forged, unverified record.
+	hasStoredForgery bool
 }
 
 func (h *keyHistory) addCall(c *call) {

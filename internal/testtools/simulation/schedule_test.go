@@ -26,14 +26,22 @@ var (
 )
 
 func TestRandomSchedules(t *testing.T) {
-	reachedCounts := runSchedules(t, RunSchedule, *scheduleCount)
+	requireSituations(t, runSchedules(t, RunSchedule, *scheduleCount), 0, falseAcceptance)
+}
+
+func TestSchedulesWithPrechecksAndForgers(t *testing.T) {
+	requireSituations(t, runSchedules(t, RunPrecheckSchedule, (*scheduleCount+3)/4), falseAcceptance, situationCount)
+}
+
+// requireSituations requires that a schedule has reached each situation from first to before end.
+func requireSituations(t *testing.T, reachedCounts [situationCount]int, first, end Situation) {
 	if t.Failed() || *isReplay {
 		return
 	}
-	for situation, count := range reachedCounts {
-		t.Logf("%8d schedules: %s", count, Situation(situation))
-		if count == 0 && *scheduleCount >= quickScheduleCount && *groupSize == 0 {
-			t.Errorf("no schedule reached: %s", Situation(situation))
+	for situation := first; situation < end; situation++ {
+		t.Logf("%8d schedules: %s", reachedCounts[situation], situation)
+		if reachedCounts[situation] == 0 && *scheduleCount >= quickScheduleCount && *groupSize == 0 {
+			t.Errorf("no schedule reached: %s", situation)
 		}
 	}
 }

@@ -48,6 +48,7 @@ type service struct {
 	// certifiedReplicas is the group size in the node certificates, or 0.
 	certifiedReplicas int
 	isMisconfigured   bool
+	precheckState
 	exchangeLog
 }
 
@@ -148,6 +149,7 @@ func (s *service) startCall(submitted submission, request *collector.Call) *call
 func (s *service) runCall(c *call, request *collector.Call) {
 	built, startTime := c.buildCertificate(), s.mesh.now
 	request.Certificate, request.IncludeReceipt = &built, s.asksForReceipts
+	request.PrecheckedMesh = s.choosePrecheckedMesh(c.submission)
 	request.Done = func(result *certificate.Result, err error) {
 		if elapsed := s.mesh.now - startTime; !request.Retries && elapsed > maxHoldLatency {
 			reportViolation("P2", "%s answered %s after %v, expected at most %v", s, c.submission, elapsed, maxHoldLatency)

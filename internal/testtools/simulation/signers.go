@@ -120,7 +120,7 @@ func (s submission) buildCertificate() certificate.Certificate {
 	return built
 }
 
-// cachingVerifier implements coordinator.SignatureVerifier.
+// cachingVerifier implements signature.BatchVerifier.
 type cachingVerifier struct{}
 
 func (cachingVerifier) VerifyBatch(checks []signature.Check) {

@@ -99,8 +99,14 @@ func (w *workload) sendNewCertificate(key certificate.Key, digestNumber int) {
 	w.submitAnywhere(w.addSubmission(key, digestNumber))
 }
 
-// addSubmission usually draws a quorum, and sometimes too few or forged signatures.
 func (w *workload) addSubmission(key certificate.Key, digestNumber int) submission {
+	s := w.drawSubmission(key, digestNumber)
+	w.submissions = append(w.submissions, s)
+	return s
+}
+
+// drawSubmission usually draws a quorum, and sometimes too few or forged signatures.
+func (w *workload) drawSubmission(key certificate.Key, digestNumber int) submission {
 	c := w.committees[slices.IndexFunc(w.committees, func(c committee) bool { return c.Name == key.Committee && c.Epoch == key.Epoch })]
 	s := submission{key: key, digest: buildDigest(digestNumber)}
 	s.valid = w.drawSubset(c.members, drawElement(w.random, 1, c.Threshold, c.Threshold, c.Threshold+1, signerCount))
@@ -108,7 +114,6 @@ func (w *workload) addSubmission(key certificate.Key, digestNumber int) submissi
 		s.forged = w.drawSubset(c.members, 2)
 		s.valid &^= s.forged
 	}
-	w.submissions = append(w.submissions, s)
 	return s
 }
 

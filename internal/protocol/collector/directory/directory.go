@@ -28,7 +28,9 @@ const (
 // A false group size could make one vote a majority, so it comes from the CA.
 type Directory struct {
 	GroupSize *GroupSize
-	seeds     []string
+	// NeedsMeshName makes lookups ask for the mesh's name. It must be set before the first one.
+	NeedsMeshName bool
+	seeds         []string
 
 	mutex sync.RWMutex
 	// reloadedSeeds are the endpoints that the configuration has had most recently.
@@ -43,6 +45,7 @@ type Directory struct {
 	addressBookVersion uint64
 	nextEpochID        uint32
 	refresh            refreshSchedule
+	meshName           string
 }
 
 // New returns a directory that is filled from the verifiers at seeds.
@@ -76,6 +79,14 @@ func (d *Directory) ListSeeds() []string {
 // GetReplicas returns the group size, or 0 while it is not confirmed.
 func (d *Directory) GetReplicas() int { return d.GroupSize.GetReplicas() }
 
+// GetMeshName returns the name in the latest lookup's reply, or "". A false one only wastes the client's signature
+// checks, because a request names the mesh for which it was checked.
+func (d *Directory) GetMeshName() string {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.meshName
+}
+
 // SetNodes joins the addresses of an address book.
 func (d *Directory) SetNodes(addressBookVersion uint64, nodes []clientwire.Node) {
 	d.mutex.Lock()
@@ -97,6 +108,9 @@ func (d *Directory) JoinReply(origin Origin, reply *clientwire.LookupReply, isPa
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.joinNodes(report{origin.Node, origin.Link, reply.AddressBookVersion, origin.FollowsFailure}, reply.Nodes)
+	if d.NeedsMeshName && certificate.ValidateName("mesh", reply.MeshName) == nil {
+		d.meshName = reply.MeshName
+	}
 	for _, placement := range reply.Placements {
 		d.addPlacement(placement)
 	}

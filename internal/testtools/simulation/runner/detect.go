@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-const randomTests = "^(TestRandomSchedules|TestRestoresWithDamageAndStrayCopies)$"
+const randomTests = "^(TestRandomSchedules|TestRestoresWithDamageAndStrayCopies|TestSchedulesWithPrechecksAndForgers)$"
 
 var (
 	failedTestPattern = regexp.MustCompile(`^--- FAIL: (\w+)`)

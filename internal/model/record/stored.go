@@ -1,0 +1,89 @@
+package record
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+)
+
+// Stored is the value of a key in a store, and in a copy between stores.
+//
+// An unverified value has one statement set, which only a client has checked, and its mark. It stands for Record if
+// all of its signatures are valid, and for the empty record otherwise. It may be joined only with the same bytes.
+// Every other use needs Authenticate first. journal/decisions/client-prechecks.md has the safety argument.
+//
+// Its encoding is that of an empty record, followed by Record. Record.Code therefore rejects it.
+type Stored struct {
+	Record       Record
+	IsUnverified bool
+}
+
+// Code implements codec.Value.
+func (s *Stored) Code(c *codec.Coder) {
+	r := &s.Record
+	if c.IsDecoding() {
+		r.Code(c)
+		if s.IsUnverified = c.HasInput() && len(r.Sets)+len(r.Marks)+len(r.VoidMarks) == 0; !s.IsUnverified {
+			return
+		}
+	} else if s.IsUnverified {
+		c.Array([]byte{0, 0})
+	}
+	r.Code(c)
+	if s.IsUnverified && (len(r.Sets) != 1 || len(r.Marks) != 1 || len(r.VoidMarks) != 0 || r.Marks[0].Digest != r.Sets[0].Digest) {
+		c.Fail("an unverified record has %d statement sets, %d marks and %d void marks, expected one set and its mark", len(r.Sets), len(r.Marks), len(r.VoidMarks))
+	}
+}
+
+// Reset empties the value and keeps its capacity.
+func (s *Stored) Reset() {
+	s.Record.Reset()
+	s.IsUnverified = false
+}
+
+// IsEmpty reports whether the key has no value.
+func (s *Stored) IsEmpty() bool {
+	return len(s.Record.Sets)+len(s.Record.Marks)+len(s.Record.VoidMarks) == 0
+}
+
+// AdmitsUnverified reports whether set may be joined without a check: the value is empty, or unverified with exactly those bytes.
+func (s *Stored) AdmitsUnverified(set *StatementSet) bool {
+	return s.IsEmpty() || s.IsUnverified && s.Record.Sets[0].Members == set.Members && s.Record.Sets[0].Contains(set)
+}
+
+// Authenticate makes the value the verified record that it stands for, and returns that. It calls
+// isAuthentic, which reports whether all signatures of a set are valid, only for an unverified value.
+func (s *Stored) Authenticate(isAuthentic func(*StatementSet) bool) *Record {
+	if s.IsUnverified && !isAuthentic(&s.Record.Sets[0]) {
+		s.Record.Reset()
+	}
+	s.IsUnverified = false
+	return &s.Record
+}
+
+// ComputeFingerprint is that of Record for a verified value. For an unverified one it also covers the
+// signature bytes, so that a forgery never matches the authentic record.
+func (s *Stored) ComputeFingerprint(key *FingerprintKey) uint64 {
+	fingerprint := s.Record.ComputeFingerprint(key)
+	if !s.IsUnverified {
+		return fingerprint
+	}
+	const typicalInputBytes = 1024
+	input := binary.LittleEndian.AppendUint64(make([]byte, 0, typicalInputBytes), math.MaxUint64) // No input of a Record starts so.
+	return computeKeyedHash(key, append(binary.LittleEndian.AppendUint64(input, fingerprint), s.Record.Sets[0].Signatures...))
+}
+
+// Contains reports whether s has each statement of other, with the same signature bytes.
+func (s *StatementSet) Contains(other *StatementSet) bool {
+	if s.Digest != other.Digest || other.Members&^s.Members != 0 {
+		return false
+	}
+	for index := range other.Members.All() {
+		if !bytes.Equal(s.GetSignature(index), other.GetSignature(index)) {
+			return false
+		}
+	}
+	return true
+}
