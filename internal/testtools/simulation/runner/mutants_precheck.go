@@ -1,0 +1,66 @@
+package main
+
+func init() {
+	mutants = append(mutants,
+		mutant{"precheck: a record that is never authenticated", []edit{
+			{"model/record/stored.go", "if s.IsUnverified && !isAuthentic(", "if false && !isAuthentic("},
+		}},
+		mutant{"precheck: an unverified record that counts as absent", []edit{
+			{"model/record/stored.go", "if s.IsUnverified && !isAuthentic(&s.Record.Sets[0])", "if s.IsUnverified"},
+		}},
+		mutant{"precheck: statements compared without their signatures", []edit{
+			{"model/record/stored.go", "if !bytes.Equal(s.GetSignature(index), ", "if false && !bytes.Equal(s.GetSignature(index), "},
+		}},
+		mutant{"precheck: a fingerprint without the signatures", []edit{
+			{"model/record/stored.go", "s.Record.Sets[0].Signatures...", "0"},
+		}},
+		mutant{"precheck: a skipped check of a request for a receipt", []edit{
+			{"protocol/coordinator/precheck.go", " || o.IncludeReceipt", ""},
+		}},
+		mutant{"precheck: a skipped check of a refused certificate", []edit{
+			{"protocol/coordinator/precheck.go", " && verdict.Evaluate(&facts).Verdict == certificate.VerdictAccept", " && verdict.Evaluate(&facts).Verdict != certificate.VerdictHold"},
+		}},
+		mutant{"precheck: unchecked statements in a verified record", []edit{
+			{"protocol/coordinator/vote.go", "if o.treatment == precheck.Skip {\n\t\tc.requeueOperation(o)", "if false {\n\t\tc.requeueOperation(o)"},
+		}},
+		mutant{"precheck: a vote on an unauthenticated record", []edit{
+			{"protocol/coordinator/vote.go", "c.auditor.Authenticate(o.key, stored, o.statements)", "&stored.Record"},
+		}},
+		mutant{"precheck: a merge into an unauthenticated record", []edit{
+			{"protocol/replica/merge.go", "r.auditor.Authenticate(m.Key, stored, m.Statements)", "&stored.Record"},
+		}},
+		mutant{"precheck: a read of an unauthenticated record", []edit{
+			{"protocol/replica/loader.go", "done(r.auditor.Authenticate(key, stored))", "done(&stored.Record)"},
+		}},
+		mutant{"precheck: copies joined without authentication", []edit{
+			{"protocol/replica/merge.go", "r.authenticateBoth(key, own, copied)", ""},
+		}},
+		mutant{"precheck: unverified signers as grounds for a dispute", []edit{
+			{"protocol/replica/unverified.go", "own.Record.Join(&copied.Record)", "r.joinAndSaveDisputes(epoch, key, &own.Record, &copied.Record)"},
+		}},
+		mutant{"precheck: a check for another mesh", []edit{
+			{"protocol/voter/voter.go", "m.PrecheckedMesh == v.host.Genesis.Anchor.Mesh", `m.PrecheckedMesh != ""`},
+		}},
+		mutant{"precheck: no sample", []edit{
+			{"protocol/precheck/precheck.go", "IntN(SampleDivisor) == 0", "IntN(SampleDivisor) < 0"},
+		}},
+		mutant{"precheck: a forger that is trusted again", []edit{
+			{"protocol/precheck/precheck.go", "case a.forgers[client], ", "case "},
+			{"protocol/coordinator/precheck.go", " || c.auditor.IsForger(o.Client)", ""},
+		}},
+		mutant{"precheck: an epoch that is dated only once", []edit{
+			{"protocol/precheck/precheck.go", "clear(a.datedEpochs)", ""},
+		}},
+		mutant{"precheck: a verified copy that replaces no unverified record", []edit{
+			{"protocol/replica/merge.go", "isChanged || wasUnverified && ", "isChanged || false && wasUnverified && "},
+		}},
+	)
+	progressMutants = append(progressMutants,
+		mutant{"precheck: a forged orphan as a sample of its epoch", []edit{
+			{"protocol/registrylog/salvage.go", " && !orphan.IsUnverified && ", " && "},
+		}},
+		mutant{"precheck: a sample that is stored as verified", []edit{
+			{"protocol/precheck/precheck.go", "return Sample", "return Verify"},
+		}},
+	)
+}
