@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -26,6 +27,7 @@ type markScan struct {
 	end   wire.Cursor
 	now   time.Time
 	markSelector
+	authenticator *scanAuthenticator
 }
 
 func (s *server) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksRequest) (*qcmeshv1.ScanMarksResponse, error) {
@@ -44,13 +46,14 @@ func (s *server) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksReque
 		}
 		v.RunWhenDurable(func() { // Marks from before a seal may not be durable yet.
 			end := wire.Cursor{Boot: v.Recovery.GetStatus().Boot, Position: v.GetDurableEnd()}
-			done(&markScan{v.ID, s.loop.GetStore(), end, v.Replica.GetAgeReferenceTime(), newSelector(v.Registry)}, nil)
+			done(&markScan{v.ID, s.loop.GetStore(), end, v.Replica.GetAgeReferenceTime(), newSelector(v.Registry), nil}, nil)
 		})
 	})
 	if err != nil {
 		return nil, err
 	}
 	page, job := &qcmeshv1.ScanMarksResponse{NodeId: scan.node.String(), UnixTimeMs: scan.now.UnixMilli()}, s.loop.GetPacing().StartJob()
+	scan.authenticator = s.newScanAuthenticator(ctx, job)
 	for deadline := time.Now().Add(markPageDuration); ; {
 		step, err := scan.readPage(start, markStepLength)
 		if err != nil {
@@ -126,7 +129,7 @@ func (m *markScan) listEpochs(selector summarySelector, cursor markCursor) (*qcm
 	for _, space := range spaces {
 		switch times := space.Times; {
 		case !selector.selectsEpoch(space.Space) || times == storage.Times{}:
-		case times.IsUnknown():
+		case times.IsUnknown(), times.Earliest == 0: // The latter has only unverified records.
 			listing.undatedIDs = append(listing.undatedIDs, space.Space)
 		default:
 			page.EpochSummaries = append(page.EpochSummaries, &qcmeshv1.EpochSummary{
@@ -171,16 +174,27 @@ func (m *markScan) readMarks(summaries []storage.Summary) (page *qcmeshv1.ScanMa
 		}
 	}
 	page = new(qcmeshv1.ScanMarksResponse)
-	var decodeErr error
-	err = m.store.ReadRecords(positions, func(key storage.Key, value []byte) {
-		var stored record.Record
-		decodeErr = errors.Join(decodeErr, codec.Decode(value, &stored))
+	addRecord := func(key storage.Key, stored *record.Record) {
 		stored.Marks = slices.DeleteFunc(stored.Marks, func(mark record.Mark) bool {
 			return slices.ContainsFunc(voidMarks[key], func(void record.Mark) bool { return void.Digest == mark.Digest })
 		})
-		m.addRecord(page, key, &stored)
+		m.addRecord(page, key, stored)
+	}
+	var decodeErr error
+	var unverified []scannedRecord
+	err = m.store.ReadRecords(positions, func(key storage.Key, value []byte) {
+		var stored record.Stored
+		if decodeErr = errors.Join(decodeErr, codec.Decode(value, &stored)); stored.IsUnverified {
+			stored.Record.Sets = stored.Record.CopyStatements(bitset.Every)
+			unverified = append(unverified, scannedRecord{key, stored})
+		} else {
+			addRecord(key, &stored.Record)
+		}
 	})
-	return page, errors.Join(err, decodeErr)
+	if err := errors.Join(err, decodeErr); err != nil {
+		return nil, err
+	}
+	return page, m.authenticator.visitAuthentic(unverified, addRecord)
 }
 
 // readLaterVoidMarks returns the void marks in the latest version of a record, unless that is the scanned one.
@@ -189,10 +203,10 @@ func (m *markScan) readLaterVoidMarks(scanned storage.Summary) ([]record.Mark, e
 	if err != nil || !isFound || fingerprint == scanned.Fingerprint {
 		return nil, err
 	}
-	var latest record.Record
+	var latest record.Stored
 	value, err := m.store.GetCopy(scanned.Key)
 	if err == nil && value != nil {
 		err = codec.Decode(value, &latest)
 	}
-	return latest.VoidMarks, err
+	return latest.Record.VoidMarks, err
 }

@@ -73,7 +73,7 @@ func (s *summaryStore) readSummaries(epochCount uint32, token string) (joined ma
 		selector := summarySelector{rangeSelector{request, epochCount}, map[uint32]*qcmeshv1.EpochSummary{}}
 		start, err := parseMarkPageToken(token)
 		require.NoError(s.t, err)
-		page, err := (&markScan{store: s.Store, end: wire.Cursor{Boot: 1, Position: storage.Position(s.durableEnd.Load())}, markSelector: selector}).readPage(start, markStepLength)
+		page, err := (&markScan{store: s.Store, end: wire.Cursor{Boot: 1, Position: storage.Position(s.durableEnd.Load())}, markSelector: selector, authenticator: newTestAuthenticator()}).readPage(start, markStepLength)
 		require.NoError(s.t, err)
 		for _, summary := range page.EpochSummaries {
 			known, isKnown := joined[summary.EpochId]

@@ -53,7 +53,7 @@ func (s *server) newMetricsHandler() http.Handler {
 		_, err := s.GetStatus(ctx, nil)
 		return err
 	}
-	return api.NewMetricsHandler(checkLiveness, api.NewReadinessProbe(s), s.verdicts.duration, statusCollector{s}, limitCollector{s.policy}, summaryCollector{s})
+	return api.NewMetricsHandler(checkLiveness, api.NewReadinessProbe(s), s.verdicts.duration, statusCollector{s}, limitCollector{s.policy}, summaryCollector{s}, precheckCollector{s})
 }
 
 // statusCollector exports GetStatus. It describes nothing in advance, because

@@ -12,9 +12,14 @@ func GetRecordTimes(key storage.Key, value []byte) (times storage.Times) {
 	if key.Space >= FirstMetadataSpace {
 		return times
 	}
-	var stored record.Record
-	if codec.Decode(value, &stored) != nil {
+	var decoded record.Stored
+	if codec.Decode(value, &decoded) != nil {
 		return storage.UnknownTimes
+	}
+	stored := &decoded.Record
+	if decoded.IsUnverified {
+		// A forged mark must not make an earlier epoch look superseded. As a use it can only delay a prune.
+		return storage.Times{LatestUse: stored.GetLatestUnixMilli()}
 	}
 	if len(stored.VoidMarks) > 0 {
 		times = storage.UnknownTimes

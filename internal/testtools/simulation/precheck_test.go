@@ -243,7 +243,7 @@ func TestForgeriesOnNewRoundsStopBeingStored(t *testing.T) {
 		}
 		s.dateEpoch()
 		uncheckedCount := s.countUncheckedVotes()
-		s.requireReason(forger.submit(forgeSubmission(certificateX)), certificate.ReasonBelowThreshold)
+		s.waitForResult(forger.submit(forgeSubmission(certificateX)))
 		s.requireReason(forger.submit(certificateX), certificate.ReasonQuorumMet)
 		if s.countUncheckedVotes() != uncheckedCount {
 			reportViolation("disk space", "an owner has skipped the check for a forger")
@@ -251,13 +251,20 @@ func TestForgeriesOnNewRoundsStopBeingStored(t *testing.T) {
 	})
 }
 
-// The forgery differs from the acceptance in its signature bytes only, and the owner that has it needs the acceptance.
+// The forgery differs from the acceptance in its signature bytes only. An endorser loses its disk, and copies the forgery first.
 func TestForgeryHidesNoAcceptanceFromACopy(t *testing.T) {
 	runScenario(t, 5, 1, func(s *scenario) {
+		refilled := s.nodes[2]
+		s.dropPackets(hasType[*wire.FetchReply], func(p *packet) bool { return !matchReceiver(refilled)(p) })
 		copies := s.dropPackets(hasType[*wire.FetchReply])
 		s.storeUnverifiedAt(forgeSubmission(certificateX), s.nodes[3:]...)
 		s.storeUnverifiedAt(certificateX, s.nodes[:3]...)
+		laterCopies := s.dropPackets(hasType[*wire.ScanReply], matchSender(s.nodes[:2]...), matchReceiver(refilled))
+		refilled.restartFrom(emptyImage)
 		s.network.removeFilter(copies)
+		s.runFor(longWait)
+		s.network.removeFilter(laterCopies)
+		s.waitForRecovery(refilled)
 		s.requireMarkEverywhere(certificateX, true)
 	})
 }

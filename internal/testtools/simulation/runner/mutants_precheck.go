@@ -18,7 +18,7 @@ func init() {
 			{"protocol/coordinator/precheck.go", " || o.IncludeReceipt", ""},
 		}},
 		mutant{"precheck: a skipped check of a refused certificate", []edit{
-			{"protocol/coordinator/precheck.go", " && verdict.Evaluate(&facts).Verdict == certificate.VerdictAccept", " && verdict.Evaluate(&facts).Verdict != certificate.VerdictHold"},
+			{"protocol/coordinator/vote.go", "if o.treatment == precheck.Skip {\n\t\tc.requeueOperation(o)", "if o.treatment == precheck.Skip && !stored.IsEmpty() {\n\t\tc.requeueOperation(o)"},
 		}},
 		mutant{"precheck: unchecked statements in a verified record", []edit{
 			{"protocol/coordinator/vote.go", "if o.treatment == precheck.Skip {\n\t\tc.requeueOperation(o)", "if false {\n\t\tc.requeueOperation(o)"},

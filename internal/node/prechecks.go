@@ -1,0 +1,88 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/wilhaven/qcmesh/internal/base/pacing"
+	"github.com/wilhaven/qcmesh/internal/model/record"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/protocol"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/precheck"
+	"github.com/wilhaven/qcmesh/internal/signature"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+// scannedRecord is an unverified value that a scan has read.
+type scannedRecord struct {
+	key    storage.Key
+	stored record.Stored
+}
+
+// scanAuthenticator authenticates the records of one page of a scan, off the event loop.
+type scanAuthenticator struct {
+	verifier signature.BatchVerifier
+	mesh     string
+	job      *pacing.Pacer
+	// findEpochs replaces each value of its argument by the epoch with that ID.
+	findEpochs func(map[uint32]*registry.Epoch) error
+}
+
+func (s *server) newScanAuthenticator(ctx context.Context, job *pacing.Pacer) *scanAuthenticator {
+	return &scanAuthenticator{s.signatures, s.config.Genesis.Anchor.Mesh, job, func(epochs map[uint32]*registry.Epoch) error {
+		_, err := callLoop(ctx, s, func(v *protocol.Verifier, done func(struct{}, error)) {
+			for id := range epochs {
+				epochs[id] = v.Registry.FindEpochByID(id)
+			}
+			done(struct{}{}, nil)
+		})
+		return err
+	}}
+}
+
+// visitAuthentic calls visit with the record that each element of scanned stands for.
+func (a *scanAuthenticator) visitAuthentic(scanned []scannedRecord, visit func(storage.Key, *record.Record)) error {
+	if len(scanned) == 0 {
+		return nil
+	}
+	epochs := make(map[uint32]*registry.Epoch)
+	for index := range scanned {
+		epochs[scanned[index].key.Space] = nil
+	}
+	if err := a.findEpochs(epochs); err != nil {
+		return err
+	}
+	for index := range scanned {
+		key := scanned[index].key
+		epoch := epochs[key.Space]
+		if epoch == nil {
+			return fmt.Errorf("%w: the registry log no longer has epoch ID %d", host.ErrUnavailable, key.Space)
+		}
+		visit(key, scanned[index].stored.Authenticate(func(set *record.StatementSet) bool {
+			return precheck.IsAuthentic(a.verifier, a.mesh, epoch, key.Round, set)
+		}))
+		a.job.PauseIfDue()
+	}
+	return nil
+}
+
+// precheckCollector exports precheck.Stats. Like statusCollector, it describes nothing in advance.
+type precheckCollector struct{ server *server }
+
+func (precheckCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c precheckCollector) Collect(metrics chan<- prometheus.Metric) {
+	stats, err := callLoop(context.Background(), c.server, func(v *protocol.Verifier, done func(precheck.Stats, error)) {
+		done(v.Auditor.GetStats(), nil)
+	})
+	if err != nil {
+		return // statusCollector reports it.
+	}
+	unchecked := prometheus.NewDesc("qcmesh_votes_unchecked_total", "Endorsements that relied on the client's check of the signatures.", nil, nil)
+	forgers := prometheus.NewDesc("qcmesh_forging_clients", "Identities that have sent an invalid signature as prechecked since the node's start.", nil, nil)
+	metrics <- prometheus.MustNewConstMetric(unchecked, prometheus.CounterValue, float64(stats.UncheckedVoteCount))
+	metrics <- prometheus.MustNewConstMetric(forgers, prometheus.GaugeValue, float64(stats.ForgerCount))
+}
