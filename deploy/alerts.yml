@@ -16,6 +16,12 @@ groups:
         annotations:
           summary: A release that may have been paid was refused in the last hour. Run qcmesh evidence exposure --all --quorum-lost.
 
+      - alert: QcmeshForgingClient
+        expr: max by (job) (qcmesh_forging_clients) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A client has sent an invalid signature as prechecked, so it is faulty or compromised. The nodes' logs name its identity.
+
       - alert: QcmeshCommitteeDisabled
         expr: max by (job) (qcmesh_committee_epochs_disabled) > 0
         labels: {severity: critical}

@@ -141,6 +141,20 @@ tests:
         eval_time: 80m
         exp_samples: []
 
+  - name: one node catches a forging client
+    interval: 1m
+    input_series:
+      - {series: 'qcmesh_forging_clients{job="production", node="node-0"}', values: 0x9 1x9}
+      - {series: 'qcmesh_forging_clients{job="production", node="node-1"}', values: 0x19}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertname="QcmeshForgingClient", alertstate="firing"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertname="QcmeshForgingClient", alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{alertname="QcmeshForgingClient"}', value: 1}
+
   - name: one of two meshes loses its targets, and another job's target is down
     interval: 1m
     input_series:
