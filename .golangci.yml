@@ -114,6 +114,7 @@ linters:
             - github.com/wilhaven/qcmesh/internal/protocol/clientwire
             - github.com/wilhaven/qcmesh/internal/protocol/collector$
             - github.com/wilhaven/qcmesh/internal/rpc
+            - github.com/wilhaven/qcmesh/internal/signature$
             - github.com/wilhaven/qcmesh/receipt
         public:
           files: ["${base-path}/client/**", "${base-path}/receipt/**", "!$test"]
