@@ -1,8 +1,12 @@
 // Prechecks compares signature checks at the owners with checks in the client, on one group of six.
+//
+// Each scenario sends the default mix. listing then times `qcmesh acceptances`, spray adds forgeries on new rounds
+// from one identity, which lies if the clients precheck, and failure kills two nodes for a quarter of the run.
 package main
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -47,7 +52,7 @@ func main() {
 	flags.StringVar(&o.loadExecutable, "load-qcmesh", "", "another binary for the clients")
 	flags.StringSliceVar(&o.nodeCPUs, "node-cpus", []string{""}, "CPU ranges, which the nodes take in turn, such as 0-1,2-3,4-5,6-7,8-9,10-11")
 	flags.StringVar(&o.loadCPUs, "load-cpus", "", "pin the clients to this CPU list")
-	flags.StringSliceVar(&o.cases, "cases", []string{"owners:mix:3000", "client:mix:3000"}, "runs, each as owners or client, then mix, spray or failure, then the rate")
+	flags.StringSliceVar(&o.cases, "cases", []string{"owners:mix:3000", "client:mix:3000"}, "runs, each as owners or client, then mix, listing, spray or failure, then the rate")
 	flags.DurationVar(&o.duration, "duration", 4*time.Second, "length of each timed part")
 	flags.IntVar(&o.clientCount, "clients", 200, "number of clients")
 	harness.ExecuteCommand(root)
@@ -56,7 +61,7 @@ func main() {
 func parseCase(text string) (benchmarkCase, error) {
 	if fields := strings.Split(text, ":"); len(fields) == 3 {
 		rate, err := strconv.Atoi(fields[2])
-		isDesign, isScenario := fields[0] == "owners" || fields[0] == "client", fields[1] == "mix" || fields[1] == "spray" || fields[1] == "failure"
+		isDesign, isScenario := fields[0] == "owners" || fields[0] == "client", slices.Contains([]string{"mix", "listing", "spray", "failure"}, fields[1])
 		if err == nil && isDesign && isScenario {
 			return benchmarkCase{fields[0] == "client", fields[1], rate}, nil
 		}
@@ -117,6 +122,14 @@ func (c benchmarkCase) measure(ctx context.Context, o *options) (figures string,
 	report, err := c.sendLoad(ctx, o, m.directory, disturb)
 	if err != nil {
 		return "", err
+	}
+	if c.scenario == "listing" {
+		start := time.Now()
+		lines, err := harness.CaptureOutput(harness.NewCommand(ctx, o.loadCPUs, o.executable, "acceptances", "--directory", m.directory, "--since", "2000-01-01T00:00:00Z"))
+		if err != nil {
+			return "", err
+		}
+		suffix = fmt.Sprintf("; %d listed in %.1f s", bytes.Count(lines, []byte("\n")), time.Since(start).Seconds())
 	}
 	goodput, seconds := 0, report.Timeline[1:o.duration/time.Second]
 	for _, second := range seconds {
