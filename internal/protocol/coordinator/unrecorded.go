@@ -50,7 +50,7 @@ func (o *operation) selectSignatures(positions clientwire.Positions) []certifica
 
 // addUnrecorded adds the statements of client's request that its record may omit.
 func (c *Coordinator) addUnrecorded(client string, verified, unverified []certificate.Certificate) {
-	if len(verified)+len(unverified) == 0 || !c.replica.IsServing() {
+	if len(verified)+len(unverified) == 0 || !c.replica.IsVoting() {
 		return
 	}
 	unixMilli := uint64(c.replica.GetGroupTime().UnixMilli())

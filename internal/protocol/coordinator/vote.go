@@ -29,7 +29,7 @@ type voteStage uint8
 
 const (
 	stageRegistryLog voteStage = iota // the entries that the collector saw at another owner
-	stageRecord                       // a disk read of the key's record
+	stageRecord                       // a disk read of the key's record, or its copy during a recovery
 	stageEvidence                     // new evidence against a signer to be stored
 	stageSeal                         // a majority of the owners to confirm the key's seal (seal.go) or the vote (confirm.go)
 	stageSync                         // the commit of the record, and the signature for a receipt
@@ -92,7 +92,22 @@ func (c *Coordinator) advanceVote(o *operation) {
 }
 
 func (c *Coordinator) loadAndVote(o *operation) {
-	o.stage = stageRecord
+	if o.stage = stageRecord; !c.replica.PrepareKey(o.key) {
+		c.readAndVote(o)
+		return
+	}
+	id := o.attempt.id
+	c.clearInFlight(o)
+	if !c.replica.AwaitKeyCopy(o.key, func() {
+		if o.attempt.id == id {
+			c.readAndVote(o)
+		}
+	}) {
+		c.finish(o, c.buildHold(certificate.ReasonOverloaded))
+	}
+}
+
+func (c *Coordinator) readAndVote(o *operation) {
 	if stored := c.replica.FindCachedStored(o.key); stored != nil {
 		c.castVote(o, stored)
 		return
@@ -105,7 +120,7 @@ func (c *Coordinator) loadAndVote(o *operation) {
 // once, and castVote runs again when they are stored.
 func (c *Coordinator) castVote(o *operation, stored *record.Stored) {
 	switch {
-	case !c.replica.IsServing():
+	case !c.replica.IsServingKey(o.key):
 		c.finish(o, c.buildHold(certificate.ReasonNoMajority))
 		return
 	case c.host.Registry.IsSuspended(o.epoch, o.Certificate.Round):

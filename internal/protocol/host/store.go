@@ -14,7 +14,7 @@ import (
 // Store is a key-value log; storage.Store documents the methods. A crash keeps
 // a prefix of the writes, so whatever is durable implies all earlier writes.
 // Only Prefetch, GetCopy, GetFingerprint, HasStored, ScanSummaries, ScanSelected,
-// ReadRecords and GetRelocationEnd may run off the loop.
+// ReadRecords, ListSpaces and GetRelocationEnd may run off the loop.
 type Store interface {
 	GetOrigin() storage.Origin
 	ClearOrigin()
@@ -35,6 +35,7 @@ type Store interface {
 	ScanSummaries(buffer []storage.Summary, from, to storage.Position, limit int) ([]storage.Summary, storage.Position, error)
 	ScanSelected(selection storage.Selection, from storage.ScanCursor, to storage.Position, limit int) ([]storage.Summary, storage.ScanCursor, error)
 	ReadRecords(positions []storage.Position, visit func(key storage.Key, value []byte)) error
+	ListSpaces(first, last uint32) ([]storage.SpaceSummary, error)
 	Prune(keys storage.KeySet)
 	GetRelocationEnd() storage.Position
 }

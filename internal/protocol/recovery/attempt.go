@@ -36,6 +36,7 @@ type run struct {
 	hasPeerState bool
 	// earlierLoss is what an earlier attempt has found, if it was fatal.
 	earlierLoss diskLoss
+	early       earlyVotes
 
 	// absent has the owners for which an attempt has waited in vain. No later one does, until they answer.
 	absent quorum.Slots
@@ -76,6 +77,8 @@ type attempt struct {
 	peers, fenced quorum.Slots
 	fences        [topology.MaxReplicas]fenceRequest
 	fenceDeadline time.Time
+	// earlyVoteTime is when a copy counts as long.
+	earlyVoteTime time.Time
 	// fullyCompared has the peers whose whole logs must be compared. If the others suffice, that may last until comparisonDeadline.
 	fullyCompared      quorum.Slots
 	comparisonDeadline time.Time
@@ -138,7 +141,7 @@ func (r *Recovery) driveRecovery() {
 		r.renewReservations()
 		r.checkFirstStart()
 		if r.choosePeerSet() && r.records.EndRepairWait() && !r.rejectUncheckedLog() {
-			a.isFencing, a.nextSend = true, h.Now
+			a.isFencing, a.nextSend, a.earlyVoteTime = true, h.Now, h.Now.Add(earlyVoteDelay)
 			a.fenceDeadline, a.comparisonDeadline = h.Now.Add(fenceTimeout), h.Now.Add(coldStartTimeout)
 		}
 	}
@@ -148,9 +151,12 @@ func (r *Recovery) driveRecovery() {
 		if !r.isVoteUnknown() && r.releaseAnchor() {
 			r.activate()
 		}
-	case h.IsDue(a.nextSend):
-		a.nextSend = h.Now.Add(recoveryResendInterval)
-		r.sendRecoveryRequests()
+	default:
+		r.beginEarlyVotes()
+		if h.IsDue(a.nextSend) {
+			a.nextSend = h.Now.Add(recoveryResendInterval)
+			r.sendRecoveryRequests()
+		}
 	}
 }
 

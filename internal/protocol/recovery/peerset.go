@@ -131,10 +131,13 @@ func (r *Recovery) endAnswerWait(reserved quorum.Slots) bool {
 	return missing&^a.absent == 0 && (!needsWitnesses || a.hasAwaitedWitnesses || r.hasAllWitnessAnswers())
 }
 
-// hasCopiedEnough reports whether the recovery may end. With an active majority, it need not wait for the slowest
+// hasCopiedEnough reports whether the recovery may end.
+func (r *Recovery) hasCopiedEnough() bool { return r.hasReadEnough(r.getCopied()) }
+
+// hasReadEnough reports whether the fenced peers in copied suffice. With an active majority, it need not wait for the slowest
 // copy. A cold start copies every peer, but waits only briefly for the comparison of a whole log that it does not need.
-func (r *Recovery) hasCopiedEnough() bool {
-	h, a, copied := r.host, &r.run, r.getCopied()
+func (r *Recovery) hasReadEnough(copied quorum.Slots) bool {
+	h, a := r.host, &r.run
 	switch {
 	case !r.canRecoverFrom(copied):
 		return false

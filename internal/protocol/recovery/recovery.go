@@ -1,7 +1,7 @@
 // Package recovery decides when a verifier may count in its group's majorities. It has three jobs:
 //
 //   - Recover at every start: reserve and fence a new incarnation, and have enough trusted peers copied
-//     (attempt.go, reserve.go, peerset.go, loss.go, proofpages.go, acceptor.go, restore.go).
+//     (attempt.go, reserve.go, peerset.go, loss.go, proofpages.go, acceptor.go, restore.go), and let the node vote during a long copy (earlyvotes.go).
 //   - Decide whether the disk is trusted: by its anchor (disk.go, upgrade.go), by statements and fences (trust.go,
 //     firststart.go), by witnesses' reports (witness.go, witnessquery.go), and after a pause (disruption.go).
 //   - Stop a process that is not its node's current one (fenced.go, stray.go, adoption.go).
@@ -56,6 +56,10 @@ type Records interface {
 	StartCopy(slot int, reply *wire.FenceReply)
 	// GetCopyState describes the last StartCopy of slot.
 	GetCopyState(slot int) CopyState
+	// GetStatementSources returns the peers whose statements without a record have been joined since their last StartCopy.
+	GetStatementSources() quorum.Slots
+	// BeginEarlyVotes runs once per incarnation, before IsVotingEarly becomes true.
+	BeginEarlyVotes()
 	// FinishRecovery runs last before the node becomes active.
 	FinishRecovery()
 	// StartAntiEntropy joins the log of the active peer at slot up to end, unless a copy from it runs.

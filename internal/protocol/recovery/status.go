@@ -20,6 +20,8 @@ type Status struct {
 	NeedsResume bool
 	// IsUpgrading is set from the first start on a store of an earlier release until the node is active.
 	IsUpgrading bool
+	// IsVotingEarly is set if the node votes although it waits.
+	IsVotingEarly bool
 	// Trust is quorum.Trusted in an active node.
 	Trust       quorum.Trust
 	Incarnation quorum.Incarnation
@@ -57,6 +59,9 @@ func (r *Recovery) GetStatus() Status {
 		status.WaitingFor, status.NeedsResume = r.describeChoice(), true
 	default:
 		status.WaitingFor = r.describeWait()
+	}
+	if status.IsVotingEarly = r.IsVotingEarly() && r.log.GetSplitView() == nil; status.IsVotingEarly {
+		status.WaitingFor += "; it already votes, but its disk is incomplete"
 	}
 	return status
 }

@@ -105,6 +105,7 @@ func (r *Recovery) markStale(cause string, attributes ...any) {
 		r.restartRecovery()
 		return
 	}
+	r.endEarlyVotes()
 	if r.run.followsDisruption {
 		// The signal may have come after the resumed process had reused positions.
 		r.records.ForgetBoots(1)

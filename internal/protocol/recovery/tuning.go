@@ -21,6 +21,8 @@ const (
 	maxProofPageSize = 256
 	// fenceTimeout abandons a peer that has stopped or restarted since its reservation.
 	fenceTimeout = 3 * time.Second
+	// earlyVoteDelay exceeds the copy after a plain restart, which then needs no early votes.
+	earlyVoteDelay = 250 * time.Millisecond
 	// uncheckedLogTimeout lets the peers learn a registry entry that was chosen just before this node's disk became stale.
 	uncheckedLogTimeout = 2 * time.Second
 	// stopScanPageSize is the number of summaries that hasLoggedStopAfter reads at once.

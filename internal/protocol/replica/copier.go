@@ -95,6 +95,9 @@ func (r *Replica) startCopy(slot int, target wire.Cursor, startTime time.Time) {
 func (r *Replica) driveCopies() {
 	h := r.host
 	r.rewindForOrphans()
+	if r.earlyKeys != nil && h.Store.GetEnd()-h.GetDurableEnd() > maxEarlyUnsyncedBytes {
+		return
+	}
 	for slot := range h.Layout.Replicas {
 		if s := &r.sources[slot]; s.isCopying && h.IsDue(s.startTime) && !h.IsBacklogged() {
 			for index := range s.fetches {

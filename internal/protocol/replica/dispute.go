@@ -25,13 +25,22 @@ const (
 	maxDisputeReadCount = 256
 )
 
-// isDisputed reports whether replies omit mark, because this owner has only copied it and would refuse it.
+// isDisputed reports whether this owner has only copied mark and would refuse it.
 // stored is the record at key, and has mark. After a restore, the lack of an endorsement proves nothing.
 func (r *Replica) isDisputed(key storage.Key, stored *record.Record, mark *record.Mark) bool {
 	d := r.disputes.byKey[disputeKey{key, mark.Digest}]
 	return d != nil && d.incarnation != 0 && d.incarnation == r.recovery.GetProgress().Incarnation &&
 		slices.Equal(d.signerSets, stored.ListSignerSets(mark)) && !r.host.FindEpoch(key).MayLackHistory(key.Round)
 }
+
+// isOmitted reports whether replies omit mark. An early vote does so only for a dispute that will outlast the recovery.
+func (r *Replica) isOmitted(key storage.Key, stored *record.Record, mark *record.Mark) bool {
+	return r.isDisputed(key, stored, mark) && (r.host.Active || r.keepsDisputes())
+}
+
+// keepsDisputes reports whether the disputes of the disk's last active incarnation also hold for the recovery's. They
+// do unless the disk has lost records, or an incarnation on another disk may have voted between the two.
+func (r *Replica) keepsDisputes() bool { return !r.recovery.IsKnownStale() && r.hasOnlyOwnSuccessors() }
 
 // isRefused reports whether an owner with the members in conflicting refuses every certificate within one of sets, now and later.
 func (r *Replica) isRefused(epoch *registry.Epoch, round uint64, sets []bitset.Set, conflicting bitset.Set) bool {
@@ -91,11 +100,10 @@ func (r *Replica) mayDispute(epoch *registry.Epoch, key storage.Key, sets []bits
 	return r.wasRefused(epoch, key.Round, sets, other.Members)
 }
 
-// renewDisputes runs at the end of a recovery. What the disk's last active incarnation has not endorsed, the new one has not
-// either, unless the disk has lost records, or an incarnation on another disk may have been active between the two.
+// renewDisputes runs at the end of a recovery.
 func (r *Replica) renewDisputes() {
 	last := r.recovery.GetProgress().Incarnation
-	if r.recovery.IsKnownStale() || !r.hasOnlyOwnSuccessors() {
+	if !r.keepsDisputes() {
 		return
 	}
 	for index, d := range r.disputes.entries {

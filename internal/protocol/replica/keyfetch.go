@@ -47,7 +47,7 @@ func (r *Replica) joinFetchedRecord(m *wire.ReadReply) {
 	}
 	key, retained := r.keyFetches[index].key, wire.Clone(m)
 	r.LoadStoredLater(key, func(stored *record.Stored) {
-		if r.IsServing() && !r.host.IsBacklogged() {
+		if r.IsVoting() && !r.host.IsBacklogged() {
 			r.joinCopiedRecord(key, stored, &record.Stored{Record: retained.Record})
 		}
 	})

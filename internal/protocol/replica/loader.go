@@ -58,6 +58,15 @@ func (r *Replica) LoadStoredLater(key storage.Key, done func(*record.Stored)) (i
 	return true
 }
 
+// useStored calls use at once if the value at key is cached, and is otherwise LoadStoredLater.
+func (r *Replica) useStored(key storage.Key, use func(*record.Stored)) {
+	if stored := r.FindCachedStored(key); stored != nil {
+		use(stored)
+	} else {
+		r.LoadStoredLater(key, use)
+	}
+}
+
 // loadRecordLater is LoadStoredLater with the authenticated record.
 func (r *Replica) loadRecordLater(key storage.Key, done func(*record.Record)) {
 	r.LoadStoredLater(key, func(stored *record.Stored) { done(r.auditor.Authenticate(key, stored)) })

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/protocol/recovery"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
@@ -31,6 +32,7 @@ func (r recoveredRecords) BeginRecovery() { r.captureLastActive() }
 
 func (r recoveredRecords) SaveIncarnation(incarnation quorum.Incarnation) {
 	r.saveLastActive(incarnation)
+	r.discardEarlyKeys()
 }
 
 func (r recoveredRecords) StartCopy(slot int, reply *wire.FenceReply) {
@@ -38,6 +40,7 @@ func (r recoveredRecords) StartCopy(slot int, reply *wire.FenceReply) {
 	r.fenceEnds[slot] = reply.End
 	r.startCopy(slot, reply.End, r.host.Now)
 	r.startStatementCopy(slot, reply.End.Boot)
+	r.restartEarlySource(slot)
 }
 
 func (r recoveredRecords) GetCopyState(slot int) recovery.CopyState {
@@ -50,7 +53,19 @@ func (r recoveredRecords) GetCopyState(slot int) recovery.CopyState {
 	return recovery.CopyAbandoned
 }
 
+func (r recoveredRecords) GetStatementSources() (sources quorum.Slots) {
+	for slot := range r.host.Layout.Replicas {
+		if r.statementCopies[slot].isComplete {
+			sources |= bitset.Only(slot)
+		}
+	}
+	return sources
+}
+
+func (r recoveredRecords) BeginEarlyVotes() { r.earlyKeys = newEarlyKeys() }
+
 func (r recoveredRecords) FinishRecovery() {
+	r.discardEarlyKeys()
 	r.saveCursors() // A repair that was abandoned has reset them.
 	r.renewDisputes()
 	r.releaseLastActive()

@@ -12,6 +12,22 @@ const (
 	maxLoadWorkers = 16
 )
 
+// Early votes (earlyvotes.go).
+const (
+	// minRoundPageLength and maxRoundPageLength bound the epochs of a RoundScan. The first page is resent until it arrives.
+	minRoundPageLength = 256
+	maxRoundPageLength = 4096
+	// maxKeyCopyCount and maxKeyWaiterCount bound the memory of requests that wait for peers. Another is dropped.
+	maxKeyCopyCount   = 4096
+	maxKeyWaiterCount = 16
+	// maxCopiedKeyCount keys outlast any request that has waited for one of them.
+	maxCopiedKeyCount = 1 << 15
+	// keyCopyTimeout lets a request learn before its own timeout that this owner cannot vote.
+	keyCopyTimeout = time.Second
+	// maxEarlyUnsyncedBytes pauses the copies of logs, because each vote waits for all earlier writes.
+	maxEarlyUnsyncedBytes = 4 << 20
+)
+
 // Cursors (cursors.go).
 const (
 	// maxBootCount bounds the stored history of starts. A peer whose cursor names an older

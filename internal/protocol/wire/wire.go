@@ -67,6 +67,10 @@ const (
 	kindStatementsReply
 	kindStatementScan
 	kindStatementScanReply
+	kindRoundScan
+	kindRoundScanReply
+	kindKeyCopy
+	kindKeyCopyReply
 )
 
 var constructors = [...]func() Message{
@@ -110,6 +114,10 @@ var constructors = [...]func() Message{
 	kindStatementsReply:    construct[StatementsReply],
 	kindStatementScan:      construct[StatementScan],
 	kindStatementScanReply: construct[StatementScanReply],
+	kindRoundScan:          construct[RoundScan],
+	kindRoundScanReply:     construct[RoundScanReply],
+	kindKeyCopy:            construct[KeyCopy],
+	kindKeyCopyReply:       construct[KeyCopyReply],
 }
 
 func construct[T any, P interface {

@@ -29,6 +29,9 @@ func fillValue(value reflect.Value, counter *uint64) {
 			}
 			sample.SignerSets = map[certificate.Digest][]bitset.Set{sample.Marks[0].Digest: {1, 2}, sample.VoidMarks[1].Digest: {3, 4}}
 		}
+		if stored, isStored := value.Addr().Interface().(*record.Stored); isStored {
+			stored.IsUnverified = false // An unverified value has only one statement set.
+		}
 		if set, ok := value.Addr().Interface().(*record.StatementSet); ok {
 			set.Signatures = bytes.Repeat([]byte{byte(*counter)}, 64*set.Members.Count())
 		}
@@ -97,7 +100,7 @@ func TestDecodeRejectsTruncatedAndUnknownMessages(t *testing.T) {
 }
 
 func TestEncodingChangesOnlyWithProtocolVersion(t *testing.T) {
-	const expected = "qcmesh-peer/9 988e7ec6025462b0367c00564f4eefb3"
+	const expected = "qcmesh-peer/9 b46cedb483a4628d627b3e68638bddc5"
 	hash := sha256.New()
 	for _, message := range buildSamples() {
 		hash.Write(encodeMessage(message))

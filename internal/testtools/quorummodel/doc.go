@@ -1,7 +1,7 @@
 // Package quorummodel checks the rollback rules of docs/rollbacks.md by an exhaustive search of small, bounded models.
 // It has no exported API: its tests list the cases.
 //
-//	groupModel       requests that overlap recoveries, message by message, with stale and silent owners
+//	groupModel       requests that overlap recoveries, message by message, with stale and silent owners, and early votes
 //	copiesModel      second machines, the fence rule, and originals that return after a restore
 //	firstStartModel  first starts, and machines that are installed again
 //	paxosModel       a silent proposer, and acceptors that recover

@@ -7,7 +7,7 @@ import (
 
 const (
 	maxOwnerCount   = 7
-	maxRestartCount = 4
+	maxRestartCount = 3
 	// oldCopyIndex is the index of a superseded process that still runs.
 	oldCopyIndex = maxOwnerCount
 	requestX     = 0
@@ -53,22 +53,28 @@ type groupModel struct {
 	hasOldCopy bool
 	// hasSerialRecoveries lets only one recovery at a time fence and copy, which keeps a search small.
 	hasSerialRecoveries bool
+	// hasEarlyVotes lets every recovering owner vote before it is complete.
+	hasEarlyVotes bool
 
 	// endsFaultsEarly ends a fault while another owner still recovers. Otherwise it lasts until no recovery or request is open.
 	endsFaultsEarly bool
 	// omitsFences lets a collector count a reply that another one fences.
 	omitsFences bool
+	early       earlyRules
 }
 
 type owner struct {
 	// facts has a bit per request.
 	facts uint8
-	// These have a bit per restart of any owner. restarts has this owner's, and selectedBy and copiedBy have the recoveries that read it.
-	fences, restarts, selectedBy, copiedBy uint8
-	silence                                uint8
+	// These have a bit per restart of any owner. restarts has this owner's, and the last three have the recoveries that read it.
+	// With early votes, copiedBy has those that have fenced it, and readBy those that have its record.
+	fences, restarts, selectedBy, copiedBy, readBy uint8
+	silence                                        uint8
 	// isStale means that the owner counts toward the fault bound, which outlasts isUntrusted.
 	isStale, isUntrusted                  bool
 	isRecovering, hasOldCopy, isDisputing bool
+	// isVotingEarly implies isRecovering.
+	isVotingEarly, hasStoredKey bool
 	// votes has, by request, 0 or 1 plus the incarnation that replied.
 	votes [2]uint8
 }
@@ -78,6 +84,7 @@ func (o *owner) codeFields(c *bitCoder) {
 	c.codeField(&o.restarts, maxRestartCount)
 	c.codeField(&o.selectedBy, maxRestartCount)
 	c.codeField(&o.copiedBy, maxRestartCount)
+	c.codeField(&o.readBy, maxRestartCount)
 	c.codeField(&o.facts, 2)
 	c.codeFlag(&o.isStale)
 	c.codeField(&o.silence, 2)
@@ -87,6 +94,8 @@ func (o *owner) codeFields(c *bitCoder) {
 	c.codeField(&o.votes[requestX], 3)
 	c.codeField(&o.votes[requestY], 3)
 	c.codeFlag(&o.isUntrusted)
+	c.codeFlag(&o.isVotingEarly)
+	c.codeFlag(&o.hasStoredKey)
 }
 
 func (o *owner) encodeWord() uint32 {
@@ -94,6 +103,8 @@ func (o *owner) encodeWord() uint32 {
 	o.codeFields(&coder)
 	return coder.word
 }
+
+func (o *owner) isVoting() bool { return !o.isRecovering || o.isVotingEarly }
 
 // getIncarnation returns 0 for the first incarnation, or 1 plus the index of the last restart.
 func (o *owner) getIncarnation() int { return bits.Len8(o.restarts) }
@@ -169,6 +180,10 @@ func (m *groupModel) visitSuccessors(s groupState, visitNormalized func(groupSta
 		m.visitCopy(s, index, peerIndex, visit)
 		return
 	}
+	if index, peerIndex, exists := m.findIneffectiveRead(&s); exists {
+		m.visitRead(s, index, peerIndex, visit)
+		return
+	}
 	for index := range s.owners {
 		isSymmetric := index > 0 && index < m.groupSize && s.owners[index] == s.owners[index-1]
 		if isSymmetric || !m.hasProcess(&s, index) {
@@ -178,11 +193,18 @@ func (m *groupModel) visitSuccessors(s groupState, visitNormalized func(groupSta
 		case !o.isRecovering:
 			m.visitVote(s, index, requestX, visit)
 			m.visitVote(s, index, requestY, visit)
+		case o.isVotingEarly:
+			m.visitVote(s, index, requestX, visit)
+			m.visitVote(s, index, requestY, visit)
+			m.visitCompletion(s, index, visit)
 		case s.selectedAt[o.getIncarnation()-1] == 0:
 			m.visitSelections(s, index, visit)
 		default:
 			for peerIndex := range s.owners {
 				m.visitCopy(s, index, peerIndex, visit)
+				if m.hasEarlyVotes {
+					m.visitRead(s, index, peerIndex, visit)
+				}
 			}
 		}
 		if index != oldCopyIndex {

@@ -9,7 +9,7 @@ func (m *groupModel) visitFaults(s groupState, index int, visit func(groupState,
 			visit(next, newStep(format, index))
 		}
 	}
-	if !before.isRecovering {
+	if before.isVoting() {
 		next := s
 		o := &next.owners[index]
 		o.facts, o.fences, o.silence = 0, o.fences&o.restarts, silenceOngoing
@@ -28,16 +28,20 @@ func (m *groupModel) visitFaults(s groupState, index int, visit func(groupState,
 	next := restarted
 	o := &next.owners[index]
 	o.facts, o.fences, o.isStale, o.isUntrusted = 0, 0, true, true
+	o.hasStoredKey = m.early.storesKeys && before.isVotingEarly
 	visitIfWithinBound(next, "%d restarts from an image")
 
 	next = restarted
-	o.isDisputing = m.property == propertyVoidMark && before.facts == 1<<requestY && !before.isRecovering
+	o.isDisputing = m.property == propertyVoidMark && before.facts == 1<<requestY && before.isVoting() && !before.isUntrusted
 	visitIfWithinBound(next, "%d restarts on its disk")
 
-	if m.hasOldCopy && !s.hasOldCopy && !before.isRecovering && before.silence == silenceNone {
+	if m.hasOldCopy && !s.hasOldCopy && before.isVoting() && before.silence == silenceNone {
 		next = restarted
 		next.hasOldCopy, o.hasOldCopy, o.isUntrusted = true, true, true
-		next.owners[oldCopyIndex] = owner{facts: before.facts, fences: before.fences, restarts: before.restarts}
+		next.owners[oldCopyIndex] = owner{
+			facts: before.facts, fences: before.fences, restarts: before.restarts,
+			isRecovering: before.isRecovering, isVotingEarly: before.isVotingEarly, isUntrusted: before.isUntrusted,
+		}
 		visitIfWithinBound(next, "%d starts from an exact, unvouched copy, and the old process runs on as 7")
 	}
 }
@@ -48,6 +52,7 @@ func restartOwner(s groupState, index int) groupState {
 		s.endSelection(o.getIncarnation() - 1)
 	}
 	o.restarts, o.isRecovering, o.isDisputing = o.restarts|1<<s.restartCount, true, false
+	o.isVotingEarly, o.hasStoredKey = false, false
 	if o.silence == silenceOngoing {
 		o.silence = silenceEnded
 	}

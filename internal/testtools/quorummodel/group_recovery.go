@@ -1,9 +1,6 @@
 package quorummodel
 
-import (
-	"math/bits"
-	"slices"
-)
+import "math/bits"
 
 // visitSelections chooses each minimal peer set that the rule permits. A larger one only copies and fences more.
 func (m *groupModel) visitSelections(s groupState, index int, visit func(groupState, step)) {
@@ -57,14 +54,18 @@ func (m *groupModel) visitCopy(s groupState, index, peerIndex int, visit func(gr
 	}
 	bit := uint8(1) << restart
 	own.fences |= peer.fences
-	if !own.isDisputing {
+	if !own.isDisputing && !m.hasEarlyVotes {
 		own.facts |= peer.facts
 	}
 	peer.fences, peer.copiedBy = peer.fences|bit, peer.copiedBy|bit
 	if s.isAttemptObsolete(index, restart) {
 		return
 	}
-	if !slices.ContainsFunc(s.owners[:], func(o owner) bool { return (o.selectedBy&^o.copiedBy)&bit != 0 }) {
+	if m.hasEarlyVotes {
+		m.visitEarlyProgress(s, index, newStep("%d fences %d", index, peerIndex), visit)
+		return
+	}
+	if s.hasFencedAll(restart) {
 		s.endSelection(restart)
 		own.isRecovering, own.isDisputing, own.isUntrusted, own.fences = false, false, false, own.fences|bit
 		taken.format = "%d copies %d and is active"
@@ -100,5 +101,6 @@ func (s *groupState) endSelection(restart int) {
 	for index := range s.owners {
 		s.owners[index].selectedBy &^= 1 << restart
 		s.owners[index].copiedBy &^= 1 << restart
+		s.owners[index].readBy &^= 1 << restart
 	}
 }

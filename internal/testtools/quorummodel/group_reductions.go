@@ -38,6 +38,27 @@ func (s *groupState) findIneffectiveCopy() (bestIndex, bestPeerIndex int, exists
 	return bestIndex, bestPeerIndex, exists
 }
 
+// findIneffectiveRead is findIneffectiveCopy for a read. An owner that votes sooner need not vote.
+func (m *groupModel) findIneffectiveRead(s *groupState) (bestIndex, bestPeerIndex int, exists bool) {
+	var bestRank uint64
+	for index := range s.owners {
+		own := &s.owners[index]
+		if !m.hasEarlyVotes || own.isVoting() {
+			continue
+		}
+		for peerIndex := range oldCopyIndex {
+			peer := &s.owners[peerIndex]
+			if !m.canRead(s, peerIndex, own.getIncarnation()-1) || peer.facts&^own.facts != 0 {
+				continue
+			}
+			if rank := uint64(own.encodeWord())<<32 | uint64(peer.encodeWord()); !exists || rank < bestRank {
+				bestIndex, bestPeerIndex, bestRank, exists = index, peerIndex, rank, true
+			}
+		}
+	}
+	return bestIndex, bestPeerIndex, exists
+}
+
 // isFenceNeeded reports whether a request, a recovery or an old copy has an incarnation of o from before restart.
 func (s *groupState) isFenceNeeded(o *owner, restart uint8) bool {
 	for other, selectedAt := range s.selectedAt {

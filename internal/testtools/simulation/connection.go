@@ -213,7 +213,7 @@ func (s session) Send(message clientwire.Message) {
 		return
 	}
 	if vote, isVote := message.(*clientwire.Vote); isVote && c.server.activationEnd == 0 && !c.server.hasBeenActive {
-		reportViolation("P5", "%s sent %+v before it recovered", c.server, vote)
+		c.server.checkEarlyReply(vote, &vote.Vector)
 	}
 	c.sendReply(c.service.mesh.liars.alter(c, message))
 }

@@ -81,6 +81,10 @@ const (
 	falseAcceptance
 	acceptanceAfterForgery
 	unverifiedCopyInRecovery
+	// Only RunSlowCopySchedule is sure to reach those from here on.
+	earlyVote
+	copiedKey
+	faultDuringEarlyVotes
 	situationCount
 )
 
@@ -161,6 +165,10 @@ var situationNames = [situationCount]string{
 	falseAcceptance:          "a majority endorsed a forgery without a check",
 	acceptanceAfterForgery:   "a certificate was accepted for a key that a forgery had taken",
 	unverifiedCopyInRecovery: "a recovery copied an unverified record",
+
+	earlyVote:             "a new process voted before its recovery ended",
+	copiedKey:             "a recovery copied a record for an early vote",
+	faultDuringEarlyVotes: "a fault hit a node that voted early",
 }
 
 func (s Situation) String() string { return situationNames[s] }

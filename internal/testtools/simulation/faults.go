@@ -100,6 +100,9 @@ func startFaults(m *mesh, duration time.Duration) {
 	for range 1 + m.random.IntN(16) {
 		m.schedule(m.drawDuration(duration), func() { g.injectFault(g.drawTarget()) })
 	}
+	if m.hasSlowCopies {
+		g.slowDownCopies()
+	}
 	g.startTriggers(m.now + duration)
 	g.startServiceFaults()
 }

@@ -117,9 +117,9 @@ func (k *checker) checkDurability(group topology.GroupID) {
 
 func (k *checker) checkMarkDurability(history *keyHistory) {
 	accepted := history.accepted
-	if !k.mayLackHistory(history.key) && k.hasMajority(k.locateKey(history.key), func(p *process) bool {
-		return p.verifier.Replica.IsServing() && !hasMark(k.loadDurableRecord(p.disk, history.key), accepted.digest)
-	}) {
+	if !k.mayLackHistory(history.key) && k.mesh.countOwners(k.locateKey(history.key), func(owner *node) bool {
+		return k.wouldOmitMark(owner, history.key, accepted.digest)
+	}) >= k.mesh.layout.Majority() {
 		reportViolation("mark durability", "a majority of active owners has no durable mark for the accepted %s", accepted.submission)
 	}
 }

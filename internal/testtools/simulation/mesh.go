@@ -122,6 +122,8 @@ type mesh struct {
 	// forgers are the services that send forgeries as prechecked. hasPrechecks is set once any service may precheck.
 	forgers      []*service
 	hasPrechecks bool
+	// hasSlowCopies stops the copies of logs during faults.
+	hasSlowCopies bool
 
 	now    time.Duration
 	events eventQueue

@@ -160,6 +160,8 @@ func (n *network) observeDelivery(p *packet, receiver *process) {
 		m.markIf(copiedVote, message.Acceptor.HasValue())
 	case *wire.ProposalReply:
 		m.markIf(preemptedProposer, int(message.State.Promised.Slot) != receiver.verifier.Slot)
+	case *wire.KeyCopyReply:
+		m.markIf(copiedKey, !message.Value.IsEmpty())
 	case *wire.ScanReply:
 		m.markIf(copyAfterRelocation, message.RelocationEnd > message.Next)
 	}

@@ -43,6 +43,8 @@ type node struct {
 	routes uint64
 	// foreignFence is the highest fence that another disk than the current one has sent.
 	foreignFence quorum.Incarnation
+	// earlyIncarnation is the highest that has voted during its recovery.
+	earlyIncarnation quorum.Incarnation
 	// awaitsLateReport means that the last recovery has trusted a stale disk, as a first start may. A report can still mark that disk.
 	awaitsLateReport bool
 	// original is the machine that is switched off while a substitute has its address, or nil.

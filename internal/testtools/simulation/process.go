@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol"
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
@@ -59,6 +60,8 @@ type process struct {
 	wasTrusted bool
 	// hasBeenActive is set when an active verifier begins to recover again.
 	hasBeenActive bool
+	// earlyIncarnations has the incarnations with which the process has voted during a recovery.
+	earlyIncarnations map[quorum.Incarnation]bool
 	// snapshotSize is the log size of the registry snapshot from which the process started.
 	snapshotSize uint64
 	// hadDuplicate is set if the node had a second disk during this process.
@@ -131,6 +134,7 @@ func (p *process) runEvent(handle func()) {
 		reportViolation("fencing", "the stray copy %s became active", p)
 	}
 	p.detectRepeatedRecovery()
+	p.observeEarlyVotes()
 	if v.Active && p.activationEnd == 0 {
 		p.activationEnd = p.store.end
 	}
@@ -204,7 +208,7 @@ func (p *process) detectRecovery() {
 	if incarnation > n.incarnation || n.current == nil && (!p.hadDuplicate || p.disk.keyGeneration > n.incarnationKeyGeneration) {
 		n.awaitsLateReport = p.wasTrusted && p.disk != n.current
 		if n.current == nil {
-			n.foreignFence = 0 // It may be that of a history which a rollback has erased.
+			n.foreignFence, n.earlyIncarnation = 0, 0 // They may be those of a history which a rollback has erased.
 		}
 		n.current, n.incarnation, n.incarnationKeyGeneration = p.disk, incarnation, p.disk.keyGeneration
 	}
@@ -266,7 +270,7 @@ func (p *process) crash() {
 func (p *process) Send(to host.Peer, message wire.Encoded) {
 	if p.activationEnd == 0 && !p.hasBeenActive {
 		if decoded := p.mesh.network.decodeMessage(p, message); findAcknowledgementVector(decoded) != nil {
-			reportViolation("P5", "%s sent %T before it recovered", p, decoded)
+			p.checkEarlyReply(decoded, findAcknowledgementVector(decoded))
 		}
 	}
 	p.mesh.network.send(p, to, message)

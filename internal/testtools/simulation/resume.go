@@ -31,7 +31,7 @@ type resumption struct {
 // could not restore.
 func (p *process) isIdle() bool {
 	v := p.verifier
-	return p.isRunning() && p.node.findVoter() == p && !p.isPaused && p.offloadCount == 0 && p.store.end == p.disk.end &&
+	return p.isRunning() && p.isVoter() && !p.isPaused && p.offloadCount == 0 && p.store.end == p.disk.end &&
 		!v.Coordinator.HasOpenRequests() && !v.Coordinator.IsBusy() && !v.Log.IsBusy()
 }
 
@@ -58,7 +58,7 @@ func (s *processSnapshot) resumeProcess(kind resumption) {
 	p.disk.image, p.store.image, p.store.relocationEnd, p.store.journal = s.disk, s.disk, s.relocationEnd, s.journal
 	p.store.records, p.store.isSyncing, p.store.hasFailed = slices.Clip(s.disk.records), false, false
 	p.resumeCount++
-	p.activationEnd, p.hasRecovered, p.isExiting = s.activationEnd, true, false
+	p.activationEnd, p.hasRecovered, p.isExiting = s.activationEnd, s.activationEnd != 0, false
 	p.tickTime, p.isPaused, p.backlog, p.offloadCount, p.failingOffloadCount = 0, false, nil, 0, 0
 	p.node.current = nil
 	kind.hasSignal = kind.hasSignal || kind.keepsAnchor && kind.keepsPageCache && machine.journal != s.journal
@@ -95,7 +95,7 @@ func (g *faultGenerator) revertToSnapshot(p *process) {
 	}
 	snapshot := p.takeSnapshot()
 	p.schedule(g.drawDuration(min(g.maxFaultDuration, g.end-g.now)), func() {
-		if n := p.node; len(n.disks) > 1 || n.findVoter() != p || !g.canBecomeStale(n) {
+		if n := p.node; len(n.disks) > 1 || !p.isVoter() || !g.canBecomeStale(n) {
 			return
 		}
 		g.mark(resumedSnapshot)

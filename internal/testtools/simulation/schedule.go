@@ -123,6 +123,9 @@ func (w *workload) runFaults() {
 	const ms = time.Millisecond
 	m := w.mesh
 	duration := drawElement(m.random, 50*ms, 200*ms, 200*ms, 600*ms, 600*ms, 1500*ms, 4000*ms)
+	if m.hasSlowCopies {
+		duration += minSlowCopyDuration
+	}
 	startFaults(m, duration)
 	w.start(duration)
 	m.runFor(duration)

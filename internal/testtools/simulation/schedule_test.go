@@ -30,7 +30,7 @@ func TestRandomSchedules(t *testing.T) {
 }
 
 func TestSchedulesWithPrechecksAndForgers(t *testing.T) {
-	requireSituations(t, runSchedules(t, RunPrecheckSchedule, (*scheduleCount+3)/4), falseAcceptance, situationCount)
+	requireSituations(t, runSchedules(t, RunPrecheckSchedule, (*scheduleCount+3)/4), falseAcceptance, earlyVote)
 }
 
 // requireSituations requires that a schedule has reached each situation from first to before end.

@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -282,6 +283,22 @@ func (s *store) ReadRecords(positions []storage.Position, visit func(storage.Key
 		}
 	}
 	return nil
+}
+
+func (s *store) ListSpaces(first, last uint32) (summaries []storage.SpaceSummary, err error) {
+	if s.isReadFailing {
+		return nil, errInjected
+	}
+	highest := make(map[uint32]uint64)
+	for _, stored := range s.records {
+		if key := stored.Key; first <= key.Space && key.Space <= last && stored.Position < s.process.disk.end && !s.pruned.Contains(key) {
+			highest[key.Space] = max(highest[key.Space], key.Round)
+		}
+	}
+	for _, space := range slices.Sorted(maps.Keys(highest)) {
+		summaries = append(summaries, storage.SpaceSummary{Space: space, HighestRound: highest[space]})
+	}
+	return summaries, nil
 }
 
 func (s *store) Prune(keys storage.KeySet) {

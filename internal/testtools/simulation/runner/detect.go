@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-const randomTests = "^(TestRandomSchedules|TestRestoresWithDamageAndStrayCopies|TestSchedulesWithPrechecksAndForgers)$"
+const randomTests = "^(TestRandomSchedules|TestRestoresWithDamageAndStrayCopies|TestSchedulesWithPrechecksAndForgers|TestSchedulesWithSlowCopies)$"
 
 var (
 	failedTestPattern = regexp.MustCompile(`^--- FAIL: (\w+)`)
