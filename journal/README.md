@@ -552,6 +552,11 @@ Decisions:
 - [A commit thread outside Go's scheduler](decisions/commit-thread.md)
 - [An interval between reads](decisions/read-interval.md)
 - [A full disk could neither be pruned nor started on](decisions/full-disk-reserve.md)
+- [Large stores, measured](decisions/large-store-measurements.md)
+- [A salvage of the damaged files only](decisions/local-repair.md)
+- [Scans for marks that follow their selection](decisions/mark-scans.md)
+- [A partitioned index](decisions/partitioned-index.md)
+- [A prune whose cost follows the pruned data](decisions/proportional-pruning.md)
 - [Storage commit path](decisions/storage-commit.md)
 - [Storage index](decisions/storage-index.md)
 - [Withholding the log tail of an earlier release](decisions/withheld-log-tail.md)

@@ -18,8 +18,13 @@ type runCursor struct {
 }
 
 func newRunCursor(source *run, log segmentList, ranks rankRange) *runCursor {
-	// The segment after the run's range stays in the list, because the last one counts as unbounded.
-	return &runCursor{run: source, log: log[log.findIndex(source.start) : log.findIndex(source.end)+1], ranks: ranks}
+	return &runCursor{run: source, log: log.narrowToRun(source), ranks: ranks}
+}
+
+// narrowToRun returns the part of the list that hasRecord needs for the entries of source.
+func (l segmentList) narrowToRun(source *run) segmentList {
+	// The segment after the run's range stays, because the last one counts as unbounded.
+	return l[l.findIndex(source.start) : l.findIndex(source.end)+1]
 }
 
 // advance moves current to the next entry, and reports whether there is one.

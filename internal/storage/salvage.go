@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync/atomic"
 )
 
 const (
@@ -32,7 +33,7 @@ type salvager struct {
 	hasCorruptFooter bool
 	// lostEntries has the results of listLostEntries.
 	lostEntries    map[*run][]runEntry
-	lostEntryCount int
+	lostEntryCount atomic.Int64
 }
 
 // salvageStore recovers from the damage to a file, to those with markers, and to any that it then discovers.

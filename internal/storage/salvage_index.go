@@ -28,24 +28,30 @@ func (s *salvager) openRuns() error {
 
 // listLostEntries returns the entries of source whose records this salvage has lost.
 func (s *salvager) listLostEntries(source *run) ([]runEntry, error) {
-	lost, isKnown := s.lostEntries[source]
-	if isKnown {
+	if lost, isKnown := s.lostEntries[source]; isKnown {
 		return lost, nil
 	}
-	err := mergeRuns([]*run{source}, s.previous.segments, func(next *runEntry) error {
-		if s.manifest.segments.hasRecord(next.position) {
-			return nil
+	parts, remaining := make([][]runEntry, maxOpenWorkerCount), s.manifest.segments.narrowToRun(source)
+	err := runConcurrently(len(parts), len(parts), func(index int) error {
+		cursor := newRunCursor(source, s.previous.segments, rankRange{source.entryCount * index / len(parts), source.entryCount * (index + 1) / len(parts)})
+		for {
+			if hasEntry, err := cursor.advance(); !hasEntry {
+				return err
+			}
+			if remaining.hasRecord(cursor.current.position) {
+				continue
+			}
+			if s.lostEntryCount.Add(1) > maxMissingRecordCount {
+				return errUnidentified
+			}
+			parts[index] = append(parts[index], cursor.current)
 		}
-		if s.lostEntryCount++; s.lostEntryCount > maxMissingRecordCount {
-			return errUnidentified
-		}
-		lost = append(lost, *next)
-		return nil
 	})
-	if err == nil {
-		s.lostEntries[source] = lost
+	if err != nil {
+		return nil, err
 	}
-	return lost, err
+	s.lostEntries[source] = slices.Concat(parts...)
+	return s.lostEntries[source], nil
 }
 
 // listChanges returns the ranges of the log that may have lost records, and those that may have records that the runs lack.
