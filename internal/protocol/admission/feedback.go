@@ -51,8 +51,8 @@ func (f *Feedback) FindSlowOwner() quorum.Slots {
 
 // GetFallbackDelay returns the least time from an attempt's first vote until it asks the owners that have declined.
 // The queues of congested owners differ by hundreds of milliseconds, and each such request adds to them.
-func (f *Feedback) GetFallbackDelay() time.Duration {
-	if load := f.GetLoad(); load.QueueTime > targetQueueTime || load.IsHeavy && load.FairGap > targetQueueTime {
+func (f *Feedback) GetFallbackDelay(isPaced bool) time.Duration {
+	if isPaced || f.GetHighestLoad().QueueTime > targetQueueTime { // f may have only that vote.
 		return CongestedFallbackDelay
 	}
 	return FallbackDelay

@@ -31,11 +31,11 @@ type fairShares struct {
 	servedCount int
 }
 
-// isLight is the only definition of a light identity. Its client has no backlog, and neither its open requests nor
-// those beyond its share exceed LightBurst plus half of the mean identity's open requests. All others are heavy.
+// isLight is the only definition of a light identity. Its client has no backlog, and it has few requests open or beyond
+// its share. Both limits grow by half of the mean identity's open requests. All other identities are heavy.
 func (f *fairShares) isLight(u *usage) bool {
-	limit := LightBurst + f.open.used.Load()/(2*max(f.open.holderCount.Load(), 1))
-	return !u.isBacklogged && max(float64(u.openCount), u.finishRound-f.round) <= float64(limit)
+	allowance := int(f.open.used.Load() / (2 * max(f.open.holderCount.Load(), 1)))
+	return !u.isBacklogged && u.openCount <= LightBurst+allowance && u.finishRound-f.round <= float64(maxLightExcess+allowance)
 }
 
 func (f *fairShares) countActive() float64 {
@@ -47,7 +47,7 @@ func (f *fairShares) getFairGap(now time.Time) time.Duration {
 	if !now.Before(f.congestedUntil) {
 		return 0
 	}
-	return scale(time.Second, min(f.countActive()/f.peakRate, maxGap.Seconds()))
+	return scale(time.Second, min(fairGapFactor*f.countActive()/f.peakRate, maxGap.Seconds()))
 }
 
 // recordCongestion extends the congestion by as long as it has lasted, so that a short one soon ends all pacing.
@@ -68,7 +68,7 @@ func (f *fairShares) recordAdmission(now time.Time, u *usage) {
 		f.activeCount++
 	}
 	if now.Before(f.congestedUntil) {
-		u.finishRound = min(max(u.finishRound, f.round)+1, f.round+2*LightBurst)
+		u.finishRound = min(max(u.finishRound, f.round)+1, f.round+maxLightExcess+LightBurst)
 	} else {
 		u.finishRound = 0
 	}

@@ -23,9 +23,12 @@ const (
 
 // Equal shares (light.go).
 const (
-	// LightBurst keeps an identity with Poisson arrivals at half of its share light 99% of the time.
-	// A client with that many waiting calls has a backlog.
+	// LightBurst is the number of open requests that a light identity may have. A client with that many waiting calls has a backlog.
 	LightBurst = 4
+	// With twice as many beyond its share, Poisson arrivals at half of that share are almost always light.
+	maxLightExcess = 2 * LightBurst
+	// fairGapFactor lets clients send less than the peak rate, which is noisy, so that a backlog drains.
+	fairGapFactor = 1.4
 	// shareFactor allows for the optional requests, which only a light identity sends to a busy owner.
 	shareFactor = 1.5
 	// congestionPeriod outlasts the moments in which the queue of a saturated verifier is empty.
@@ -58,9 +61,9 @@ const (
 	// A paced backlog sends up to maxBatchCount requests together, if their tokens take at most maxBatchDelay.
 	maxBatchCount, maxBatchDelay = 4, time.Second
 	// firstGapFactor exceeds 1, so that the queue of a burst's start drains.
-	firstGapFactor = 1.5
+	firstGapFactor = 3
 	// Larger values of these make the queue time oscillate, because a client learns of it once per batch.
-	gapGain, gapDecreasePerSecond = 0.5, 0.4
+	gapGain, gapDecreasePerSecond = 1, 0.3
 	// Below minGap, the window limits the rate more than the gap does.
 	minGap = targetQueueTime / maxBatchCount
 	// maxJitter, in gaps per answer, spreads the batches of all clients over the time between two.
@@ -68,5 +71,5 @@ const (
 
 	slowOwnerMargin = 20 * time.Millisecond
 	// FallbackDelay and CongestedFallbackDelay are the results of Feedback.GetFallbackDelay.
-	FallbackDelay, CongestedFallbackDelay = 100 * time.Millisecond, 500 * time.Millisecond
+	FallbackDelay, CongestedFallbackDelay = 100 * time.Millisecond, longWaitFactor * minHeldQueueTime
 )

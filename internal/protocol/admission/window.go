@@ -85,7 +85,7 @@ func (w *Window) Adjust(now time.Time, answer Answer) {
 	case w.size < InitialWindow || openCount > w.size/2:
 		w.size = min(w.size+windowIncrease, maxWindow)
 	}
-	w.gap = min(w.gap, load.FairGap) // No identity falls below an equal share, and pacing ends with the congestion.
+	w.gap = min(w.gap, load.FairGap) // No identity falls far below an equal share, and pacing ends with the congestion.
 }
 
 // adjustGap moves part of the excess queue time into the delay of a batch. A gap shrinks in

@@ -39,7 +39,7 @@ type RequestID uint64
 type Load struct {
 	// QueueTime is how long the request has waited for a signature worker or a disk read.
 	QueueTime time.Duration
-	// FairGap is the time between an identity's requests if all have an equal share. It is 0 without congestion.
+	// FairGap is somewhat over the time between requests that gives all identities an equal share. It is 0 without congestion.
 	FairGap time.Duration
 	// IsHeavy describes the request's identity.
 	IsHeavy bool

@@ -47,6 +47,18 @@ func TestOmittedOwnerReplacesOneThatFails(t *testing.T) {
 	h.requireReason(call, certificate.ReasonQuorumMet)
 }
 
+func TestPacedCallWaitsLongerForABusyOwner(t *testing.T) {
+	h := newPacedHarness(t)
+	h.startCall(false, time.Minute)
+	h.advanceTime(busyLoad.FairGap)
+	required, _ := h.requireVoteRequests(3, 0)
+	h.endorse(required[:1], clientwire.LoadNormal)
+	h.advanceTime(admission.CongestedFallbackDelay - 1)
+	h.requireVoteRequests(0, 0)
+	h.advanceTime(1)
+	h.requireVoteRequests(2, 0)
+}
+
 func TestPacingEndsWithTheCongestion(t *testing.T) {
 	h := newPacedHarness(t)
 	h.startCalls(5000)

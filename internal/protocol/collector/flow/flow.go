@@ -66,6 +66,9 @@ func getLater(a, b time.Time) time.Time {
 	return b
 }
 
+// IsPaced is that of the window.
+func (f *Flow) IsPaced() bool { return f.window.IsPaced() }
+
 // IsBacklogged returns the value for clientwire.VoteRequest.
 func (f *Flow) IsBacklogged() bool {
 	for len(f.backlog) > 0 && f.backlog[len(f.backlog)-1].IsFinished() {
