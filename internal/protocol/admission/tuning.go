@@ -61,9 +61,9 @@ const (
 	// A paced backlog sends up to maxBatchCount requests together, if their tokens take at most maxBatchDelay.
 	maxBatchCount, maxBatchDelay = 4, time.Second
 	// firstGapFactor exceeds 1, so that the queue of a burst's start drains.
-	firstGapFactor = 3
+	firstGapFactor = 2.5
 	// Larger values of these make the queue time oscillate, because a client learns of it once per batch.
-	gapGain, gapDecreasePerSecond = 1, 0.3
+	gapGain, gapDecreasePerSecond = 1, 0.4
 	// Below minGap, the window limits the rate more than the gap does.
 	minGap = targetQueueTime / maxBatchCount
 	// maxJitter, in gaps per answer, spreads the batches of all clients over the time between two.
