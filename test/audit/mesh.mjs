@@ -133,9 +133,10 @@ export class Mesh {
     await Promise.all(children.map((child) => child.kill('SIGKILL') && once(child, 'exit')));
   }
 
-  #spawnNode(node, meshDirectory) {
+  #spawnNode(node, meshDirectory, launcher = []) {
     const log = fs.openSync(`${meshDirectory}/${node.id}.log`, 'a');
-    const child = spawn(this.binary, ['node', '--directory', meshDirectory, '--id', node.id], { stdio: ['ignore', log, log] });
+    const [program, ...programArguments] = [...launcher, this.binary, 'node', '--directory', meshDirectory, '--id', node.id];
+    const child = spawn(program, programArguments, { stdio: ['ignore', log, log] });
     fs.closeSync(log);
     nodeProcesses.add(child);
     return child.on('exit', () => nodeProcesses.delete(child));
@@ -198,11 +199,12 @@ export class Mesh {
     node.outage = null;
   }
 
-  startNodes(nodes, { isKnownStale } = {}) {
+  // launcher is a command that executes its remaining arguments, such as prlimit.
+  startNodes(nodes, { isKnownStale, launcher } = {}) {
     for (const node of nodes) {
       this.endOutage(node);
       if (isKnownStale) this.#startOutage(node, { isKnownStale });
-      node.child = this.#spawnNode(node, this.directory);
+      node.child = this.#spawnNode(node, this.directory, launcher);
       node.isExitExpected = false;
       node.child.on('exit', (status, signal) => {
         node.child = null;

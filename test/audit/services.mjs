@@ -4,9 +4,9 @@ import { spawn } from 'node:child_process';
 import fs from 'node:fs';
 import { createInterface } from 'node:readline';
 
-function startProcess(mesh, id, binary, commandArguments) {
+function startProcess(mesh, id, binary, commandArguments, clientDirectory = `${mesh.directory}/client`) {
   const log = fs.openSync(`${mesh.directory}/${id}.log`, 'a');
-  const child = spawn(binary, [...commandArguments, '--client-directory', `${mesh.directory}/client`], { stdio: ['pipe', 'pipe', log] });
+  const child = spawn(binary, [...commandArguments, '--client-directory', clientDirectory], { stdio: ['pipe', 'pipe', log] });
   fs.closeSync(log);
   child.on('exit', (status, signal) => mesh.recordEvent('failure', { message: `${id} exited with ${signal ?? status}` }));
   process.on('exit', () => child.kill('SIGKILL'));
@@ -21,8 +21,8 @@ export function startGateway(mesh, port) {
 }
 
 // The relay serves only Verify. path is 'direct' or 'coordinated'.
-export function startRelay(mesh, binary, path) {
-  const child = startProcess(mesh, path, binary, path === 'coordinated' ? ['--coordinated'] : []);
+export function startRelay(mesh, binary, path, clientDirectory) {
+  const child = startProcess(mesh, path, binary, path === 'coordinated' ? ['--coordinated'] : [], clientDirectory);
   const resolversById = new Map();
   let nextId = 0;
   const resolveCall = ({ id, result }) => {
