@@ -358,6 +358,7 @@ Decisions:
 - [Registry log, barrier and gossip](decisions/registry-log.md)
 - [A registry that does not grow with its history](decisions/registry-snapshots.md)
 - [Revoking a signer or an ancestor](decisions/signer-revocation.md)
+- [Auditing revocations and combined faults](decisions/audit-of-combined-faults.md)
 
 Bugs:
 
