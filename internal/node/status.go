@@ -108,6 +108,7 @@ func describeVerifier(v *protocol.Verifier) *qcmeshv1.GetStatusResponse {
 		DiskTrust:            recovery.Trust.String(),
 		FromEarlierRelease:   recovery.IsUpgrading,
 		KnownStale:           recovery.KnownStale,
+		VotesEarly:           recovery.IsVotingEarly,
 		LogUnchecked:         v.Log.IsUnchecked(),
 		MinNextEpochId:       v.Log.GetMinNextEpochID(),
 		SplitView:            v.Log.GetSplitView() != nil,

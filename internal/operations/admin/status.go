@@ -49,6 +49,7 @@ type NodeStatus struct {
 	CertificateFileError string `json:"certificateFileError,omitempty"`
 	ConnectionRefusal    string `json:"connectionRefusal,omitempty"`
 	KnownStale           bool   `json:"knownStale"`
+	VotesEarly           bool   `json:"votesEarly"`
 	NeedsResume          bool   `json:"needsResume"`
 	NeedsRestore         bool   `json:"needsRestore"`
 	AnchorDeclared       bool   `json:"anchorDeclared"`
@@ -168,7 +169,7 @@ func (o *Observer) summarizeGroup(owners []statusReply) GroupStatus {
 		node := NodeStatus{
 			ID: owner.node.String(), Endpoint: address.API, Site: address.Site,
 			Revoked: errors.Is(owner.err, credentials.ErrRevoked), PeerProtocol: getPeerProtocol(owner),
-			Ready: response.GetReady(), WaitingFor: response.GetWaitingFor(), KnownStale: response.GetKnownStale(),
+			Ready: response.GetReady(), WaitingFor: response.GetWaitingFor(), KnownStale: response.GetKnownStale(), VotesEarly: response.GetVotesEarly(),
 			RegistrySize: response.GetCheckpoint().GetSize(), Version: response.GetVersion(),
 			PendingEvidenceCount: response.GetPendingEvidenceCount(), StoredEvidenceCount: response.GetStoredEvidenceCount(),
 			CertificateFileError: response.GetCertificateFileError(), ConnectionRefusal: response.GetConnectionRefusal(),
@@ -331,9 +332,12 @@ func (o *Observer) checkPeersSuffice(id topology.NodeID, owners []statusReply) S
 	connected := listAnswering(findConnectedSet(listReady(peers)))
 	var unready []string
 	for _, peer := range peers {
-		if !peer.response.GetReady() {
+		switch {
+		case peer.response.GetVotesEarly():
+			unready = append(unready, peer.node.String()+" votes, but its disk is incomplete")
+		case !peer.response.GetReady():
 			unready = append(unready, peer.node.String())
-		} else if !slices.Contains(connected, peer.node) {
+		case !slices.Contains(connected, peer.node):
 			unready = append(unready, peer.node.String()+" is cut off")
 		}
 	}

@@ -92,7 +92,7 @@ func (c *Coordinator) advanceVote(o *operation) {
 }
 
 func (c *Coordinator) loadAndVote(o *operation) {
-	if o.stage = stageRecord; !c.replica.PrepareKey(o.key) {
+	if o.stage = stageRecord; !c.replica.NeedsKeyCopy(o.key) {
 		c.readAndVote(o)
 		return
 	}

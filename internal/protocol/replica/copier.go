@@ -198,7 +198,7 @@ func (r *Replica) handleFetchReply(slot int, m *wire.FetchReply) {
 		r.host.Decode(stored.Key, stored.Value, &copied)
 		if r.host.Err() == nil && !r.skipOrphan(slot, stored.Key) {
 			if own := r.FindCachedStored(stored.Key); own != nil {
-				r.joinCopiedRecord(stored.Key, own, &copied)
+				r.joinSourceRecord(stored.Key, own, &copied)
 			} else {
 				openCount++
 				r.joinCopiedRecordLater(stored, finishJoin)
@@ -213,7 +213,7 @@ func (r *Replica) joinCopiedRecordLater(stored wire.StoredRecord, done func()) {
 	copied := new(record.Stored)
 	r.host.Decode(stored.Key, bytes.Clone(stored.Value), copied)
 	r.LoadStoredLater(stored.Key, func(own *record.Stored) {
-		r.joinCopiedRecord(stored.Key, own, copied)
+		r.joinSourceRecord(stored.Key, own, copied)
 		done()
 	})
 }

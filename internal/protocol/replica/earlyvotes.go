@@ -52,19 +52,12 @@ func (r *Replica) IsVoting() bool { return r.IsServing() || r.IsVotingEarly() }
 
 // IsServingKey reports whether the node may merge and read the record at key, whose epoch it must know.
 func (r *Replica) IsServingKey(key storage.Key) bool {
-	if r.IsServing() {
-		return true
-	}
-	return r.IsVotingEarly() && r.refill.sources == nil && (r.earlyKeys.hasKey(key) || r.host.FindEpoch(key).IsPruned(key.Round))
+	return r.IsServing() || r.IsVotingEarly() && (r.earlyKeys.hasKey(key) || r.host.FindEpoch(key).IsPruned(key.Round))
 }
 
-// PrepareKey must precede the load of a record for a merge or a read. It reports whether that must wait for AwaitKeyCopy.
-func (r *Replica) PrepareKey(key storage.Key) (needsCopy bool) {
-	if !r.IsVotingEarly() {
-		return false
-	}
-	r.finishRefill() // Until the first request, the log has only copies.
-	return !r.IsServingKey(key)
+// NeedsKeyCopy reports whether a merge or a read of key must wait for AwaitKeyCopy.
+func (r *Replica) NeedsKeyCopy(key storage.Key) bool {
+	return r.IsVotingEarly() && !r.IsServingKey(key)
 }
 
 // discardEarlyKeys runs for a new incarnation, and at the end of a recovery. The waiters of open copies resume at the next tick.

@@ -22,7 +22,7 @@ type keyCopy struct {
 	waiters            []func()
 }
 
-// AwaitKeyCopy must follow a true result of PrepareKey. Unless it returns false or the node fails
+// AwaitKeyCopy must follow a true result of NeedsKeyCopy. Unless it returns false or the node fails
 // first, it calls done in a later event, also if the copy has failed.
 func (r *Replica) AwaitKeyCopy(key storage.Key, done func()) (isQueued bool) {
 	h, e := r.host, r.earlyKeys

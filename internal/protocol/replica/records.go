@@ -69,7 +69,8 @@ func (r recoveredRecords) FinishRecovery() {
 	r.saveCursors() // A repair that was abandoned has reset them.
 	r.renewDisputes()
 	r.releaseLastActive()
-	r.finishRefill()
+	r.endRefill()
+	r.driveRefillRewrite()
 	r.finishRepair()
 	clear(r.statementCopies[:])
 }

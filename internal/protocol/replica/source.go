@@ -84,7 +84,7 @@ func (r *Replica) serveCopy(from host.Peer, openCount *int, limit int, reply wir
 			h.Fail(fmt.Errorf("read the log for %s: %w", from.Node, err))
 			return
 		}
-		header.Dependency, header.RelocationEnd = h.DependOn(h.Registry.Size()), h.Store.GetRelocationEnd()
+		header.Dependency, header.RelocationEnd = h.DependOn(h.Registry.Size()), max(h.Store.GetRelocationEnd(), r.refill.rewriteEnd)
 		h.Send(from, reply)
 	})
 }

@@ -24,6 +24,10 @@ const (
 	maxCopiedKeyCount = 1 << 15
 	// keyCopyTimeout lets a request learn before its own timeout that this owner cannot vote.
 	keyCopyTimeout = time.Second
+	// maxRewriteKeyCount bounds refillState.rewriteKeys to 64 MiB. The peers compare the part of a refill that follows those.
+	maxRewriteKeyCount = 1 << 22
+	// rewriteBatchSize bounds the loads that one tick starts for them.
+	rewriteBatchSize = 1024
 	// maxEarlyUnsyncedBytes pauses the copies of logs, because each vote waits for all earlier writes.
 	maxEarlyUnsyncedBytes = 4 << 20
 )

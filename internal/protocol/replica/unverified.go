@@ -17,6 +17,7 @@ func (r *Replica) MergeUnverified(epoch *registry.Epoch, m *wire.Merge, stored *
 
 func (r *Replica) saveUnverified(key storage.Key, stored *record.Stored, isChanged bool) {
 	if stored.IsUnverified = true; isChanged {
+		r.recordRefillWrite(key)
 		r.host.Put(key, stored.ComputeFingerprint(&r.fingerprintKey), stored)
 	}
 }

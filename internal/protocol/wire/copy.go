@@ -46,7 +46,7 @@ type CopyHeader struct {
 	Dependency
 	ID RequestID
 	// RelocationEnd is how far the copy must read to find the records that
-	// pruning moved to the end of the log.
+	// pruning, or the end of a Refill, moved to the end of the log.
 	RelocationEnd locator.Position
 }
 
@@ -65,7 +65,7 @@ type ScanReply struct {
 	Refill Refill
 }
 
-// Refill says that a node's log has, before End, only records that it copied from its peers' logs.
+// Refill says that a node's log has, before End, only records that it copied from its peers' logs, or has written again since.
 type Refill struct {
 	End Cursor
 	// Sources has, by slot, a position after the last record that was copied from a peer.

@@ -317,3 +317,44 @@ func TestRestoredGroupCastsNoEarlyVote(t *testing.T) {
 		s.applyUpdate(s.orderRestores(s.getGroupCount()))
 	})
 }
+
+// A fence reply with a successor's incarnation and some merges arrive in one batch.
+func TestEarlyVoterStopsAtItsSuccessorsFence(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		refilling := s.nodes[0]
+		s.stallCopies(refilling)
+		replies := s.holdPackets(hasType[*wire.FenceReply], matchSender(s.nodes[4]))
+		refilling.restartFrom(emptyImage)
+		s.waitForEarlyVotes(refilling)
+		for _, held := range replies.held {
+			fenced := &held.message.(*wire.FenceReply).State.Fenced[0]
+			*fenced = fenced.Next(0)
+		}
+		submitMerges := func(firstRound uint64) {
+			for round := range uint64(8) {
+				s.nodes[1].getProcess().submit(buildXAt(firstRound + round))
+			}
+			s.runFor(shortWait)
+		}
+		refilling.getProcess().pause(5 * shortWait)
+		submitMerges(10)
+		s.releasePackets(replies)
+		submitMerges(20)
+		s.runFor(longWait)
+	})
+}
+
+func TestLateReportEndsEarlyVotes(t *testing.T) {
+	runScenario(t, 5, 2, func(s *scenario) {
+		accepted := s.runUnreportedRollback(func(owners []*node, backups []image) {
+			s.stallCopies(owners...)
+			for index, n := range owners {
+				n.revertMachine(backups[index])
+			}
+			startNodes(owners...)
+			s.waitForEarlyVotes(owners...)
+		}, 0, keepBackups)
+		s.requireNoVerdict(s.addService(serviceConfig{}), buildConflict(accepted))
+		s.restoreMesh()
+	})
+}

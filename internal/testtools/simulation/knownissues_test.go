@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
@@ -33,6 +34,7 @@ func TestKnownIssueRehearsedMachineInAColdStartForcesARestore(t *testing.T) {
 }
 
 // Node 0 has a new log, so its peers' cursors are void. Only the summaries of its old records are lost here.
+// The group decides, but is not ready.
 func TestKnownIssueColdStartThatNeedsASalvagedOwnerComparesItsWholeLog(t *testing.T) {
 	runScenario(t, 6, 1, func(s *scenario) {
 		s.acceptManyKeys()
@@ -52,6 +54,7 @@ func TestKnownIssueColdStartThatNeedsASalvagedOwnerComparesItsWholeLog(t *testin
 			owner.start()
 		}
 		s.runFor(2 * maxOutageDuration)
+		s.requireReason(s.submitTo(buildXAt(certificateX.key.Round+1), s.nodes[:4]...), certificate.ReasonQuorumMet)
 		expectKnownIssue(!slices.ContainsFunc(s.nodes[1:4], func(owner *node) bool { return owner.findVoter() != nil }))
 	})
 }

@@ -84,3 +84,55 @@ func TestResumedSourceOfARefillCopiesTheRefill(t *testing.T) {
 		s.waitForRecovery(source)
 	})
 }
+
+// refillWithEarlyVote leaves Y's statements only in the part of node 0's log that its refill has written.
+func (s *scenario) refillWithEarlyVote() {
+	refilled := s.nodes[0]
+	s.acceptManyKeys()
+	s.dropPackets(hasType[*wire.Report])
+	copies := s.stallCopies(refilled)
+	refilled.restartFrom(emptyImage)
+	s.waitForEarlyVotes(refilled)
+	s.endorseAt(certificateY, refilled)
+	s.network.removeFilter(copies)
+}
+
+func (s *scenario) requireMarkOfY(n *node) {
+	if !hasMark(s.checker.loadDurableRecord(n.current, scenarioKey), certificateY.digest) {
+		reportViolation("P5", "%s has recovered without the record of a peer's early vote", n.id)
+	}
+}
+
+func TestPeerOfARefillCopiesItsEarlyVotesWithoutAComparison(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) {
+		s.refillWithEarlyVote()
+		s.waitForRecovery(s.nodes[0])
+		s.runFor(longWait)
+		comparedCount := 0
+		s.network.onSend = func(p *packet) {
+			if reply, isReply := p.message.(*wire.ScanReply); isReply && p.from.node == s.nodes[0] && p.to.Node == 1 {
+				comparedCount += len(reply.Summaries)
+			}
+		}
+		s.nodes[1].restartProcess()
+		s.waitForRecovery(s.nodes[1])
+		s.requireMarkOfY(s.nodes[1])
+		if comparedCount >= manyKeyCount {
+			reportViolation("progress", "a peer compared %d records, expected fewer than the %d refilled ones", comparedCount, manyKeyCount)
+		}
+	})
+}
+
+// Node 1 fences the refilled node before that has written its early vote again, and scans its log afterwards.
+func TestCopyThatSkipsARefillReachesItsRewrittenRecords(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) {
+		s.refillWithEarlyVote()
+		s.waitForRecovery(s.nodes[0])
+		copies := s.stallCopies(s.nodes[1])
+		s.nodes[1].restartProcess()
+		s.runFor(longWait)
+		s.network.removeFilter(copies)
+		s.waitForRecovery(s.nodes[1])
+		s.requireMarkOfY(s.nodes[1])
+	})
+}

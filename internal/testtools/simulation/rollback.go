@@ -150,7 +150,7 @@ func (m *mesh) takeIdleSnapshots(nodes ...*node) (snapshots []*processSnapshot) 
 		return nil
 	})
 	for _, n := range nodes {
-		snapshots = append(snapshots, n.findVoter().takeSnapshot())
+		snapshots = append(snapshots, n.findProcess(0).takeSnapshot())
 	}
 	return snapshots
 }

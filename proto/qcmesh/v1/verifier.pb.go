@@ -2855,7 +2855,9 @@ type GetStatusResponse struct {
 	// `qcmesh resume` name it.
 	BootId     uint64 `protobuf:"varint,8,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	KnownStale bool   `protobuf:"varint,9,opt,name=known_stale,json=knownStale,proto3" json:"known_stale,omitempty"`
-	SplitView  bool   `protobuf:"varint,10,opt,name=split_view,json=splitView,proto3" json:"split_view,omitempty"`
+	// The node votes although it is not ready: it still copies records.
+	VotesEarly bool `protobuf:"varint,170,opt,name=votes_early,json=votesEarly,proto3" json:"votes_early,omitempty"`
+	SplitView  bool `protobuf:"varint,10,opt,name=split_view,json=splitView,proto3" json:"split_view,omitempty"`
 	// Proofs that this node knows and that are not stored yet.
 	PendingEvidenceCount uint32 `protobuf:"varint,11,opt,name=pending_evidence_count,json=pendingEvidenceCount,proto3" json:"pending_evidence_count,omitempty"`
 	FreeDiskBytes        uint64 `protobuf:"varint,12,opt,name=free_disk_bytes,json=freeDiskBytes,proto3" json:"free_disk_bytes,omitempty"`
@@ -3010,6 +3012,13 @@ func (x *GetStatusResponse) GetBootId() uint64 {
 func (x *GetStatusResponse) GetKnownStale() bool {
 	if x != nil {
 		return x.KnownStale
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetVotesEarly() bool {
+	if x != nil {
+		return x.VotesEarly
 	}
 	return false
 }
@@ -3770,7 +3779,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1b\n" +
-	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\xbd\f\n" +
+	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\xdf\f\n" +
 	"\x11GetStatusResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x125\n" +
@@ -3784,7 +3793,9 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\vincarnation\x18\a \x01(\x04R\vincarnation\x12\x17\n" +
 	"\aboot_id\x18\b \x01(\x04R\x06bootId\x12\x1f\n" +
 	"\vknown_stale\x18\t \x01(\bR\n" +
-	"knownStale\x12\x1d\n" +
+	"knownStale\x12 \n" +
+	"\vvotes_early\x18\xaa\x01 \x01(\bR\n" +
+	"votesEarly\x12\x1d\n" +
 	"\n" +
 	"split_view\x18\n" +
 	" \x01(\bR\tsplitView\x124\n" +

@@ -24,7 +24,7 @@ func init() {
 			{"model/lineage/edgeprefix.go", "int(next) <= edgeCount", "true"},
 		}},
 		mutant{"void: a dispute of an abandoned disk", []edit{
-			{"protocol/replica/dispute.go", "r.recovery.IsKnownStale() || !r.hasOnlyOwnSuccessors()", "false"},
+			{"protocol/replica/dispute.go", "!r.recovery.IsKnownStale() && r.hasOnlyOwnSuccessors()", "true"},
 		}},
 		mutant{"void: a dispute on the facts of an interrupted recovery", []edit{
 			{"protocol/replica/lastactive.go", "newLastActiveState(size, stored.evidenceCount)", "newLastActiveState(h.Registry.Size(), stored.evidenceCount)"},

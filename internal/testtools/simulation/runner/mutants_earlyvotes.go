@@ -1,0 +1,40 @@
+package main
+
+func init() {
+	const (
+		recovery = "protocol/recovery/earlyvotes.go"
+		keys     = "protocol/replica/earlyvotes.go"
+		rounds   = "protocol/replica/roundscan.go"
+		keyCopy  = "protocol/replica/keycopy.go"
+		merge    = "protocol/replica/merge.go"
+		refill   = "protocol/replica/refill.go"
+	)
+	mutants = append(mutants,
+		mutant{"early: the highest round counts as new", []edit{{keys, "key.Round > highest", "key.Round >= highest"}}},
+		mutant{"early: one peer's rounds suffice", []edit{{rounds, " && r.recovery.CanVoteAfterReading(e.selectListing(first))", ""}}},
+		mutant{"early: one page of rounds suffices", []edit{{rounds, "e.firstSpace = first", "e.firstSpace = 0"}}},
+		mutant{"early: one peer's record suffices", []edit{{keyCopy, "r.recovery.CanVoteAfterReading(open.joined)", "open.joined != 0"}}},
+		mutant{"early: the record is not joined", []edit{{keyCopy, "if own != nil {", "if own != nil && false {"}}},
+		mutant{"early: a vote after a failed copy", []edit{{"protocol/coordinator/vote.go", "!c.replica.IsServingKey(o.key)", "!c.replica.IsVoting()"}}},
+		mutant{"early: a merge after a failed copy", []edit{{merge, "!r.IsServingKey(m.Key) || ", "!r.IsVoting() || "}}},
+		mutant{"early: a read after a failed copy", []edit{{merge, "if !r.IsServingKey(m.Key) {", "if !r.IsVoting() {"}}},
+		mutant{"early: a half-filled disk is trusted", []edit{
+			{"protocol/recovery/reserve.go", "\tif r.host.Active {", "\tif r.IsVotingEarly() {\nowner.Trust = quorum.Trusted\n}\nif r.host.Active {"},
+		}},
+		mutant{"early: the keys outlast their incarnation", []edit{
+			{keys, "r.earlyKeys = nil", ""},
+			{"protocol/replica/records.go", "r.earlyKeys = newEarlyKeys()", "if r.earlyKeys == nil {\nr.earlyKeys = newEarlyKeys()\n}"},
+		}},
+		mutant{"early: a list from before the last fence counts", []edit{{keys, "e.scans[slot] = roundScan{}", ""}}},
+		mutant{"early: a record without its sender's prunes", []edit{{keyCopy, "reply.Dependency = h.DependOn(h.Registry.Size())", ""}}},
+		mutant{"early: rounds without their sender's prunes", []edit{
+			{"protocol/replica/source.go", "\t\th.Send(from, reply)", "if _, isRounds := reply.(*wire.RoundScanReply); isRounds {\nheader.Dependency = h.DependOn(0)\n}\nh.Send(from, reply)"},
+		}},
+		mutant{"early: votes during a restore", []edit{{recovery, "return r.run.restoreID != 0 || r.isRestoreUnsealed()", "return false"}}},
+		mutant{"early: a vote with a successor's incarnation", []edit{{recovery, "r.getHighestIncarnation() <= a.incarnation && ", ""}}},
+		mutant{"early: endorsements take their vector later", []edit{{merge, "h.Active && reply.Endorsed", "reply.Endorsed"}}},
+		mutant{"early: votes outlast the disk's trust", []edit{{"protocol/recovery/trust.go", "r.endEarlyVotes()", ""}}},
+		mutant{"early: a refill hides the votes", []edit{{refill, "s.sources != nil && !s.isJoiningSource", "false"}}},
+		mutant{"early: a copy ends before the rewritten votes", []edit{{"protocol/replica/source.go", ", r.refill.rewriteEnd)", ")"}}},
+	)
+}
