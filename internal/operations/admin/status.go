@@ -334,7 +334,7 @@ func (o *Observer) checkPeersSuffice(id topology.NodeID, owners []statusReply) S
 	for _, peer := range peers {
 		switch {
 		case peer.response.GetVotesEarly():
-			unready = append(unready, peer.node.String()+" votes, but its disk is incomplete")
+			unready = append(unready, peer.node.String()+" votes from an incomplete disk")
 		case !peer.response.GetReady():
 			unready = append(unready, peer.node.String())
 		case !slices.Contains(connected, peer.node):

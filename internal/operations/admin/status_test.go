@@ -29,6 +29,17 @@ func TestOwnersThatAreCutOffDoNotCount(t *testing.T) {
 	require.Equal(t, "ready count", observer.summarizeGroup(owners).ReadyCount, 3)
 }
 
+func TestEarlyVoterDoesNotMakeAPeerSafeToStop(t *testing.T) {
+	observer := &Observer{layout: topology.Layout{Replicas: 5}, addresses: make([]topology.Address, 5)}
+	var owners []statusReply
+	for node := range topology.NodeID(5) {
+		owners = append(owners, statusReply{node: node, response: &qcmeshv1.GetStatusResponse{Ready: node < 3, VotesEarly: node == 3}})
+	}
+	require.Equal(t, "stop check", observer.checkPeersSuffice(0, owners), StopCheck{
+		Node: "node-0", Reason: "2 other owners of group 0 are ready, and 3 are required (not ready: node-3 votes from an incomplete disk, node-4)",
+	})
+}
+
 func TestNodeThatRejectsTheCommandIsNotDown(t *testing.T) {
 	down := statusReply{err: &net.OpError{Op: "dial", Err: errors.New("connection refused")}}
 	rejecting := statusReply{err: &net.OpError{Op: "remote error", Err: errors.New("tls: expired certificate")}}

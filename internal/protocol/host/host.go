@@ -93,7 +93,7 @@ type Host struct {
 	// Now is the time of the current event. Only timeouts and audit fields use it.
 	Now time.Time
 	// Active is set once recovery has finished. Until then the node counts in
-	// no majority.
+	// a majority only by early votes.
 	Active bool
 	// IsDiskFull is set by the driver while the remaining space is needed for a prune.
 	IsDiskFull bool
