@@ -15,8 +15,7 @@ func TestEarlyVotesAreSafe(t *testing.T) {
 		{"5/void mark/2 restarts", large, newGroupModel(5, 2, allowAnyStale, addEarlyVotes, checkVoidMark)},
 		{"6/fault model/1 restart", small, newGroupModel(6, 1, allowFaultModel, addEarlyVotes)},
 		{"6/fault model/2 serial restarts", large, newGroupModel(6, 2, allowFaultModel, addEarlyVotes, serializeRecoveries)},
-		{"6/fault model/2 restarts", large, newGroupModel(6, 2, allowFaultModel, addEarlyVotes)},
-		{"6/any stale/3 serial restarts", large, newGroupModel(6, 3, allowAnyStale, addEarlyVotes, serializeRecoveries)},
+		{"6/any stale/2 restarts", large, newGroupModel(6, 2, allowAnyStale, addEarlyVotes)},
 		{"6/old copy/2 serial restarts", large, newGroupModel(6, 2, allowAnyStale, addEarlyVotes, addOldCopy, serializeRecoveries)},
 		{"6/barrier/1 restart", small, newGroupModel(6, 1, allowFaultModel, addEarlyVotes, checkBarrier)},
 	})

@@ -175,6 +175,7 @@ func TestEarlyMergeAndReadCopyTheKey(t *testing.T) {
 		s.nodes[0].restartFrom(emptyImage)
 		s.waitForEarlyVotes(s.nodes[0])
 		s.nodes[3].getProcess().readRecord(scenarioKey)
+		s.runFor(2 * longWait)
 		s.requireReason(s.nodes[3].getProcess().submit(certificateY), certificate.ReasonNoMajority)
 		s.requireReason(s.submitTo(certificateY, s.selectNodes(0, 3, 4)...), certificate.ReasonNoMajority)
 
@@ -207,6 +208,7 @@ func TestHalfFilledOwnerIsNoSource(t *testing.T) {
 		s.nodes[0].restartFrom(emptyImage)
 		s.waitForEarlyVotes(s.nodes[0])
 		s.isolateNodes(s.nodes[2])
+		s.dropPackets(hasType[*wire.WitnessReply]) // A report would also show that the first disk is stale.
 		s.nodes[1].restartFrom(emptyImage)
 		s.runFor(longWait)
 		s.expectStillRecovering(s.nodes[1])
