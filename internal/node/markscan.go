@@ -85,7 +85,8 @@ func (m *markScan) readPage(start markCursor, limit int) (*qcmeshv1.ScanMarksRes
 	if start.Position > m.end.Position {
 		start.ScanCursor = storage.ScanCursor{Position: m.end.Position}
 	}
-	selection, isListing := storage.Selection{HasSpace: m.selectsEpoch, MinTime: m.getMinUnixMilli()}, isSummary && start.listing.isActive
+	// Selection.MinTime would omit unverified records, because it ignores Times.LatestUse.
+	selection, isListing := storage.Selection{HasSpace: m.selectsEpoch}, isSummary && start.listing.isActive
 	if undatedIDs := start.listing.undatedIDs; isListing && len(undatedIDs) == 0 {
 		return m.listEpochs(summarizer, start)
 	} else if isListing {
@@ -184,11 +185,12 @@ func (m *markScan) readMarks(summaries []storage.Summary) (page *qcmeshv1.ScanMa
 	var unverified []scannedRecord
 	err = m.store.ReadRecords(positions, func(key storage.Key, value []byte) {
 		var stored record.Stored
-		if decodeErr = errors.Join(decodeErr, codec.Decode(value, &stored)); stored.IsUnverified {
+		switch decodeErr = errors.Join(decodeErr, codec.Decode(value, &stored)); {
+		case !stored.IsUnverified:
+			addRecord(key, &stored.Record)
+		case stored.Record.GetLatestUnixMilli() >= m.getMinUnixMilli():
 			stored.Record.Sets = stored.Record.CopyStatements(bitset.Every)
 			unverified = append(unverified, scannedRecord{key, stored})
-		} else {
-			addRecord(key, &stored.Record)
 		}
 	})
 	if err := errors.Join(err, decodeErr); err != nil {
