@@ -20,23 +20,23 @@ Each row adds to the one above it, and is one run unless it has several figures.
 
 | Version | Crash: seconds above 250 ms; timeouts | Power loss, two nodes stay dead |
 |---|---|---|
-| Before | Over 20; 67,792 | |
-| A handshake that has begun is replaced last | Over 14; 23,934 | |
-| [Session tickets](session-tickets.md) | Over 9; 27,705 | |
-| Waiting handshakes are kept, and yield once per millisecond; the client's first three rules below | Over 7; 0 | 6; 0 |
-| Handshakes may use both threads | Over 7; 39, while the host withheld 121 CPU seconds | 5; 0 |
+| Before | At least 20; 67,792 | |
+| A handshake that has begun is replaced last | At least 14; 23,934 | |
+| [Session tickets](session-tickets.md) | At least 9; 27,705 | |
+| Waiting handshakes are kept, and yield once per millisecond; the client's first three rules below | At least 7; 0 | 6; 0 |
+| Handshakes may use both threads | At least 7; 39, while the host withheld 121 CPU seconds | 5; 0 |
 | A call waits for slow handshakes (chosen) | 5, 4, 4; 0 | 5; 0 |
 | A client dials a majority first (rejected) | 4, 5, 4; 0 | 5, 4; 0 |
 
 **The goal of 3 s is missed by one or two seconds, and no call times out.** A node has 148 to 151 MiB before the crash and up to 234 during the recovery.
-In the slower runs the host withheld 5 to 26 CPU seconds; the runs do not separate that from the version.
+In the chosen version's runs the host withheld 1 to 26 CPU seconds, most in the slowest.
 
 **Wrong guess: tickets would do most of it.** At a sixth of the scale they took the recovery from 6 s to 3. At full scale they gained nothing, because a node completed only about 300 handshakes a second either way.
 Each of a handshake's reads waited for a pass of the event loop, and beyond 2,048 handshakes of one address the oldest was closed, which was the next to be served. Its client dialed again.
 
 | On the verifier | Reason |
 |---|---|
-| Handshakes yield to the event loop once per millisecond of their CPU time | With one owner under the full load on a shared machine, this and the next row took the recovery from over 6 s to 4. Connected clients keep a p50 of 4 to 30 ms. |
+| Handshakes yield to the event loop once per millisecond of their CPU time | With one owner under the full load on a shared machine, this and the next row took the recovery from at least 6 s to 4. Connected clients keep a p50 of 4 to 30 ms. |
 | A handshake that waits for the node is never replaced. Addresses take turns, so a burst from one does not delay another. | Replacing it only caused another dial. |
 | No handshake starts whose client has left, or that has under 1 s until its timeout | By reasoning; it was not measured alone. |
 | A waiting connection has not entered crypto/tls | Its stack is smaller. |
@@ -58,7 +58,7 @@ Beside dead nodes the recovery itself takes 1.15 s, and a call that had met one 
 A verdict needs four of six connections, so a third of the handshakes should be able to wait. `bench/rejected/dial-majority-first.patch` dials the other two 3 to 6 s later, or once a chosen owner
 has taken twice as long as the first voter, with at most 750 ms more. The table's first run had an earlier form, which dialed them within 250 ms of the first vote.
 
-Two seconds after the restart a node had 7,000 to 7,200 connections instead of 8,000, where 5,300 were expected; the cause was not found. The recovery was no shorter, though two of the three runs lost 15 to 30 CPU seconds to the host.
+Two seconds after the restart a node had 7,000 to 7,200 connections instead of 8,000, where 5,300 were expected; the cause was not found. The recovery was no shorter, though two of the three runs lost over 10 CPU seconds to the host.
 It cannot help beside a dead site, where all four are needed, and it leaves each client without a spare owner for seconds. So it was not kept.
 Dialing on demand needed no change: a client that makes no call dials nothing.
 
@@ -70,7 +70,7 @@ Not built. Its first verdict would need one handshake instead of four, but P9 th
 |---|---|---|
 | Direct votes | 0.57 | 5, 4, 4 |
 | `-- --receipts`: direct votes that are signed | 1.02 | 5 |
-| `-- --coordinated`: one owner, who is trusted | 0.46 | Over 7 |
+| `-- --coordinated`: one owner, who is trusted | 0.46 | At least 7 |
 
 Signed votes would cost an owner about 0.45 CPUs, against under one that handshakes take, and all handshakes would still follow. Coordinated clients did worse,
 probably because they abandon a coordinator after 500 ms, and so dial more owners, in both protocols. That is open.
