@@ -4,7 +4,7 @@
 import fcntl, os, shutil, signal, struct, threading, time
 from storage.anchor_support import *
 
-NODES, PRUNE_PENDING_OFFSET = range(3), 56
+NODES, PRUNE_PENDING_OFFSET = range(3), 64
 
 
 def is_prune_pending(data_directory):
