@@ -203,9 +203,10 @@ func TestEarlyVoteBesideASilentOwner(t *testing.T) {
 
 func TestHalfFilledOwnerIsNoSource(t *testing.T) {
 	runScenario(t, 5, 1, func(s *scenario) {
+		backup := s.nodes[0].current.image // A disk that was never active would not count anyway.
 		s.acceptAt(s.nodes[:3]...)
 		s.stallCopies(s.nodes[0])
-		s.nodes[0].restartFrom(emptyImage)
+		s.nodes[0].restartFrom(backup)
 		s.waitForEarlyVotes(s.nodes[0])
 		s.isolateNodes(s.nodes[2])
 		s.dropPackets(hasType[*wire.WitnessReply]) // A report would also show that the first disk is stale.

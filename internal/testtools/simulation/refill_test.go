@@ -85,12 +85,12 @@ func TestResumedSourceOfARefillCopiesTheRefill(t *testing.T) {
 	})
 }
 
-// refillWithEarlyVote leaves Y's statements only in the part of node 0's log that its refill has written.
+// refillWithEarlyVote leaves Y's statements only in node 0's log, after the records that its refill has copied from node 1.
 func (s *scenario) refillWithEarlyVote() {
 	refilled := s.nodes[0]
 	s.acceptManyKeys()
 	s.dropPackets(hasType[*wire.Report])
-	copies := s.stallCopies(refilled)
+	copies := s.dropPackets(hasType[*wire.Scan], matchSender(refilled), matchReceiver(s.nodes[2]))
 	refilled.restartFrom(emptyImage)
 	s.waitForEarlyVotes(refilled)
 	s.endorseAt(certificateY, refilled)
