@@ -167,6 +167,7 @@ linters:
             - github.com/wilhaven/qcmesh/internal/model
             - github.com/wilhaven/qcmesh/internal/node/config
             - github.com/wilhaven/qcmesh/internal/operations
+            - github.com/wilhaven/qcmesh/internal/protocol/host$
             - github.com/wilhaven/qcmesh/internal/protocol/wire
             - github.com/wilhaven/qcmesh/internal/rpc
             - github.com/wilhaven/qcmesh/internal/signature$

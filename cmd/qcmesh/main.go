@@ -89,6 +89,8 @@ func newRootCommand() *cobra.Command {
 		newCACommand(global),
 		newResumeCommand(global),
 		newRestoreCommand(global),
+		newBackupCommand(global),
+		newRehearseCommand(global),
 	)
 	return root
 }

@@ -80,6 +80,10 @@ func writeOutput(path string, format outputfile.Format, write func(io.Writer) er
 	return format.Write(path, write)
 }
 
+func isStandardOutput(path string) bool {
+	return path == "" || path == outputfile.StandardOutput || path == "/dev/stdout"
+}
+
 // writeJSONOutput writes value to the file at path. It replaces only a file that has format.
 func writeJSONOutput(path string, format outputfile.Format, value any) error {
 	return format.Write(path, func(output io.Writer) error { return writeJSON(output, value) })

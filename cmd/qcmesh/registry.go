@@ -4,5 +4,6 @@ import "github.com/spf13/cobra"
 
 func newRegistryCommand(global *globalOptions) *cobra.Command {
 	return newParentCommand("registry", "Register lineage, committees, seals and prunes, and audit them",
-		newApplyCommand(global), newLineCommand(global), newPruneCommand(global), newRegistryExportCommand(global), newRegistryVerifyCommand(global))
+		newApplyCommand(global), newLineCommand(global), newSuccessorsCommand(global), newPruneCommand(global),
+		newRegistryExportCommand(global), newRegistryVerifyCommand(global))
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -41,7 +40,7 @@ func newRegistryExportCommand(global *globalOptions) *cobra.Command {
 		if errors.Is(err, admin.ErrLogDiverges) {
 			return fmt.Errorf("%w in %s, which is unchanged; keep it, export to another path, and pass both files to `qcmesh registry verify`", err, *path)
 		}
-		if err != nil || slices.Contains([]string{"", outputfile.StandardOutput, "/dev/stdout"}, *path) {
+		if err != nil || isStandardOutput(*path) {
 			return err
 		}
 		return global.printResult(exportedLog{*path, checkpoint.Size, checkpoint.Head[:]}, func(w io.Writer) {

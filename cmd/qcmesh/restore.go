@@ -16,7 +16,11 @@ import (
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 )
 
-const assumeUnusedFlag = "assume-unused-epochs"
+const (
+	assumeUnusedFlag = "assume-unused-epochs"
+	// maxSummaryLines bounds the sealed epochs, and the warnings, that a restore prints.
+	maxSummaryLines = 10
+)
 
 func newRestoreCommand(global *globalOptions) *cobra.Command {
 	var (
@@ -71,21 +75,25 @@ func newRestoreCommand(global *globalOptions) *cobra.Command {
 			return confirmOnTerminal(ctx, "Restore these groups?", slices.Contains(evidencePaths, textfile.StandardInput))
 		}
 		options.Report = func(result *admin.RestoreResult) error {
-			printWarnings(result.Warnings)
+			printFirstWarnings(result.Warnings)
 			return global.printResult(result, func(w io.Writer) {
 				fmt.Fprintf(w, "Restored groups %v and replayed %d updates. %d committees need a new epoch.\n",
 					result.Groups, result.ReplayedUpdateCount, len(result.SealedEpochs))
 				printSealedEpochs(w, result, "is sealed")
+				printNextSteps(w, global.directory, result)
 			})
 		}
 		plan, err := mesh.Restore(ctx, options)
 		if err != nil || !options.DryRun {
 			return err
 		}
-		printWarnings(plan.Warnings)
+		printFirstWarnings(plan.Warnings)
 		return global.printResult(plan, func(w io.Writer) {
 			printRestorePlan(w, plan)
 			printSealedEpochs(w, plan, "would be sealed")
+			if max(len(plan.SealedEpochs), len(plan.Warnings)) > maxSummaryLines {
+				fmt.Fprintln(w, "--json lists every epoch and warning.")
+			}
 		})
 	})
 }
@@ -109,7 +117,11 @@ func printRestorePlan(w io.Writer, plan *admin.RestoreResult) {
 }
 
 func printSealedEpochs(w io.Writer, result *admin.RestoreResult, predicate string) {
-	for _, epoch := range result.SealedEpochs {
+	for index, epoch := range result.SealedEpochs {
+		if index == maxSummaryLines {
+			fmt.Fprintf(w, "  and %d more\n", len(result.SealedEpochs)-index)
+			break
+		}
 		fmt.Fprintf(w, "  %s\tepoch %d %s\n", epoch.Committee, epoch.Epoch, predicate)
 	}
 	switch {
@@ -117,6 +129,24 @@ func printSealedEpochs(w io.Writer, result *admin.RestoreResult, predicate strin
 		fmt.Fprintf(w, "A rollback of whole machines may have erased later epochs. Register epoch %d next, which none of them had.\n", result.UnusedEpoch)
 	case result.MayLackEpochs:
 		fmt.Fprintln(w, "A rollback of whole machines may have erased later epochs. The restore would name an epoch number that none of them had.")
+	}
+}
+
+func printFirstWarnings(warnings []string) {
+	if len(warnings) > maxSummaryLines {
+		warnings = append(warnings[:maxSummaryLines:maxSummaryLines], fmt.Sprintf("%d more warnings are omitted", len(warnings)-maxSummaryLines))
+	}
+	printWarnings(warnings)
+}
+
+func printNextSteps(w io.Writer, meshDirectory string, result *admin.RestoreResult) {
+	for _, line := range describeOmittedCommittees(result.OmittedCommittees) {
+		fmt.Fprintf(w, "%s.\n", line)
+	}
+	fmt.Fprintf(w, "%s lists every epoch and warning.\n", escapeControlCharacters(result.ResultFile))
+	if result.SuccessorFile != "" {
+		fmt.Fprintf(w, "Check the members of the %d successor epochs in this file, and register them:\n  %s\n",
+			result.SuccessorCount, formatCommand(meshDirectory, "registry", "apply", result.SuccessorFile))
 	}
 }
 
@@ -135,7 +165,7 @@ func checkEpochsUnused(effects *registryfile.Effects, isAssumed bool) error {
 	}
 	remedy := "use a new committee name"
 	if unused := epochs[0].UnusedEpoch; unused != 0 {
-		remedy = fmt.Sprintf("register epoch %d instead", unused)
+		remedy = fmt.Sprintf("register epoch %d instead, as `qcmesh registry successors` does", unused)
 	}
 	return fmt.Errorf("%s, so nothing was applied; %s, or pass --%s if the signers' records show that they never signed for these epochs", effect, remedy, assumeUnusedFlag)
 }

@@ -7,37 +7,49 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 )
 
 func newStatusCommand(global *globalOptions) *cobra.Command {
-	var nodeText string
+	var stoppedName string
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Show each group's health, or whether a node is safe to stop",
+		Short: "Show each group's health, or whether a node, a host or a site is safe to stop",
 		Long: "Show each group's health. The exit status is 1 if a group has no ready majority or the\n" +
 			"registry has a split view or needs a restore. With --safe-to-stop it is 0 for yes and 1 for no.",
 		Args: cobra.NoArgs,
 	}
-	command.Flags().StringVar(&nodeText, "safe-to-stop", "", "check that this `node`'s group can decide without it and let it recover")
+	command.Flags().StringVar(&stoppedName, "safe-to-stop", "", "check that every group can decide without the node, host or site of this `name`, and let it recover")
 	return global.bindObserverWith(admin.OpenStatusObserver, command, func(ctx context.Context, mesh *admin.Observer, _ []string) error {
 		if !command.Flags().Changed("safe-to-stop") {
 			status := mesh.FetchStatus(ctx)
 			return global.printAnswer(status.IsAvailable(), exitNegative, status, func(w io.Writer) { printStatus(w, status) })
 		}
-		id, err := mesh.ResolveNodeID(ctx, nodeText)
+		check, err := checkSafeToStop(ctx, mesh, stoppedName)
 		if err != nil {
 			return err
 		}
-		check := mesh.CheckSafeToStop(ctx, id)
 		return global.printAnswer(check.SafeToStop, exitNegative, check, func(w io.Writer) {
 			answer := "not safe"
 			if check.SafeToStop {
 				answer = "safe"
 			}
-			fmt.Fprintf(w, "%s is %s to stop: %s.\n", id, answer, check.Reason)
+			fmt.Fprintf(w, "%s is %s to stop: %s.\n", check.Node, answer, check.Reason)
 		})
 	})
+}
+
+// checkSafeToStop reads name as a node's ID if it has that form, and otherwise as a host or a site.
+func checkSafeToStop(ctx context.Context, mesh *admin.Observer, name string) (admin.StopCheck, error) {
+	if _, err := topology.ParseNodeID(name); err != nil {
+		return mesh.CheckDomainSafeToStop(ctx, name)
+	}
+	id, err := mesh.ResolveNodeID(ctx, name)
+	if err != nil {
+		return admin.StopCheck{}, err
+	}
+	return mesh.CheckSafeToStop(ctx, id), nil
 }
 
 func printRegistrySummary(w io.Writer, summary *admin.RegistrySummary) {

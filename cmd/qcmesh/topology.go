@@ -2,12 +2,14 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 )
@@ -89,21 +91,54 @@ func newActivateCommand(global *globalOptions) *cobra.Command {
 
 func newReplaceCommand(global *globalOptions) *cobra.Command {
 	var host meshdirectory.Host
-	command := &cobra.Command{Use: "replace NODE", Short: "Prepare a stopped node to start on a new host with an empty disk", Args: cobra.ExactArgs(1)}
+	var domain meshdirectory.FailureDomain
+	command := &cobra.Command{Use: "replace {NODE | --from-host HOST | --from-site SITE}", Short: "Prepare stopped nodes to start on new hosts with empty disks"}
+	command.Args = func(_ *cobra.Command, arguments []string) error {
+		if hasDomain := domain != (meshdirectory.FailureDomain{}); hasDomain && len(arguments) > 0 || !hasDomain && len(arguments) != 1 {
+			return errors.New("topology replace needs exactly one of NODE, --from-host and --from-site")
+		}
+		return nil
+	}
 	addQuorumFlag(command)
-	confirm := addConfirmationFlag(command, "continue even if the group may lose a majority of its disks")
-	command.Flags().StringVar(&host.Name, "host", "", "new host (default unchanged)")
-	command.Flags().StringVar(&host.Site, "site", "", "site of the new host (default the host's if it is known, else the node's)")
-	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
-		id, err := mesh.ResolveNodeID(ctx, arguments[0])
+	confirm := addConfirmationFlag(command, "continue even if a group may lose a majority of its disks")
+	flags := command.Flags()
+	flags.StringVar(&domain.HostName, "from-host", "", "replace every node of this `host`")
+	flags.StringVar(&domain.Site, "from-site", "", "replace every node of this `site`")
+	flags.StringVar(&host.Name, "host", "", "new host (default unchanged)")
+	flags.StringVar(&host.Site, "site", "", "site of the new host (default the host's if it is known, else the node's)")
+	hostsPath := flags.String("hosts", "", "with --from-site, a `file` with one new \"host [site]\" per line")
+	command.MarkFlagsMutuallyExclusive("from-host", "from-site")
+	command.MarkFlagsMutuallyExclusive("hosts", "host")
+	command.MarkFlagsMutuallyExclusive("hosts", "site")
+	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) (err error) {
+		hosts := []meshdirectory.Host{host}
+		if flags.Changed("hosts") {
+			if domain.Site == "" {
+				return errors.New("--hosts needs --from-site; otherwise pass --host")
+			}
+			if hosts, err = meshdirectory.ReadHosts(*hostsPath); err != nil {
+				return err
+			}
+		}
+		plan := func(addresses []topology.Address) ([]meshdirectory.Replacement, error) {
+			return domain.PlanReplacements(addresses, hosts)
+		}
+		nextStep := "Copy each to its host and start it. A node copies its group's records before it answers."
+		if len(arguments) > 0 {
+			id, err := mesh.ResolveNodeID(ctx, arguments[0])
+			if err != nil {
+				return err
+			}
+			plan = func([]topology.Address) ([]meshdirectory.Replacement, error) {
+				return []meshdirectory.Replacement{{Node: id, Host: host}}, nil
+			}
+			nextStep = "Copy it to its host and start it. It copies its group's records before it answers."
+		}
+		change, err := mesh.ReplaceNodes(ctx, plan, confirm)
 		if err != nil {
 			return err
 		}
-		change, err := mesh.ReplaceNode(ctx, id, host, confirm)
-		if err != nil {
-			return err
-		}
-		return global.printTopologyChange(change, "Copy it to its host and start it. It copies its group's records before it answers.")
+		return global.printTopologyChange(change, nextStep)
 	})
 }
 

@@ -162,11 +162,16 @@ func (o *upOptions) startVouching(ctx context.Context) (stop func()) {
 	}
 }
 
-func printExampleCommands(w io.Writer, meshDirectory string, example *demo.Example) {
+// formatCommand returns the shell command that runs this program on the mesh in meshDirectory.
+func formatCommand(meshDirectory string, arguments ...string) string {
 	program := []string{os.Args[0]}
 	if meshDirectory != defaultDirectory {
 		program = append(program, "--directory", meshDirectory)
 	}
+	return shellescape.QuoteCommand(append(program, arguments...))
+}
+
+func printExampleCommands(w io.Writer, meshDirectory string, example *demo.Example) {
 	fmt.Fprintf(w, `
 In another terminal, verify the example certificate, then sign and verify your own:
 
@@ -175,5 +180,5 @@ In another terminal, verify the example certificate, then sign and verify your o
   %[1]s verify release.json
 
 Use a new round for each release: sign refuses a second message for one round, which would quarantine the signers.
-`, shellescape.QuoteCommand(program), shellescape.Quote(example.CertificatePath), example.Committee, example.Epoch, shellescape.Quote(example.Directory))
+`, formatCommand(meshDirectory), shellescape.Quote(example.CertificatePath), example.Committee, example.Epoch, shellescape.Quote(example.Directory))
 }

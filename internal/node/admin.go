@@ -60,7 +60,10 @@ func (s *server) InstallAddressBook(ctx context.Context, request *qcmeshv1.Insta
 	})
 }
 
-func (s *server) GetAddressBook(ctx context.Context, _ *qcmeshv1.GetAddressBookRequest) (*qcmeshv1.GetAddressBookResponse, error) {
+func (s *server) GetAddressBook(ctx context.Context, request *qcmeshv1.GetAddressBookRequest) (*qcmeshv1.GetAddressBookResponse, error) {
+	if s.loop.GetAddressBook().Version < request.GetMinVersion() {
+		return new(qcmeshv1.GetAddressBookResponse), nil
+	}
 	return callWorkingLoop(ctx, s, func(v *protocol.Verifier, done func(*qcmeshv1.GetAddressBookResponse, error)) {
 		done(&qcmeshv1.GetAddressBookResponse{SignedAddressBook: v.Log.GetSignedAddressBook().Signed}, nil)
 	})

@@ -18,6 +18,7 @@ var auditorProcedures = []string{
 	qcmeshv1connect.VerifierServiceGetTopologyProcedure,
 	qcmeshv1connect.VerifierServiceExportRegistryProcedure,
 	qcmeshv1connect.VerifierServiceGetStatusProcedure,
+	qcmeshv1connect.AdminServiceGetAddressBookProcedure,
 	qcmeshv1connect.AdminServiceReadRegistryLogProcedure,
 	qcmeshv1connect.AdminServiceReadRegistrySnapshotProcedure,
 	qcmeshv1connect.AdminServiceScanMarksProcedure,

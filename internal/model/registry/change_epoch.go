@@ -21,6 +21,15 @@ func (s *State) buildCommittee(key epochKey, packed packedDefinition) *Committee
 	return committee
 }
 
+// FindDefinition returns a new copy of the definition of an epoch, or nil if the epoch is not registered.
+func (s *State) FindDefinition(name string, number uint64) *Committee {
+	key := epochKey{name, number}
+	if _, packed, isRegistered := s.epochs.findEpoch(key); isRegistered {
+		return s.buildCommittee(key, packed)
+	}
+	return nil
+}
+
 func (c *change) addCommittee(committee *Committee) error {
 	if err := committee.validateFields(); err != nil {
 		return err

@@ -50,9 +50,14 @@ func callAny[Request, Response any](ctx context.Context, o *Observer, nodes []to
 
 // fetchFirstReply is callAny for a caller that needs the node that answered.
 func fetchFirstReply[Request, Response any](ctx context.Context, o *Observer, nodes []topology.NodeID, call method[Request, Response], request *Request) reply[Response] {
+	return fetchHedgedReply(ctx, o, hedgeDelay, nodes, call, request)
+}
+
+// fetchHedgedReply is fetchFirstReply that asks the next node after delay.
+func fetchHedgedReply[Request, Response any](ctx context.Context, o *Observer, delay time.Duration, nodes []topology.NodeID, call method[Request, Response], request *Request) reply[Response] {
 	ctx, cancel := o.startTimeout(ctx)
 	defer cancel()
-	policy := hedge.Policy{Delay: hedgeDelay, RetryInterval: retryInterval, IsPermanent: isPermanent, ReportProgress: func(failure error) {
+	policy := hedge.Policy{Delay: delay, RetryInterval: retryInterval, IsPermanent: isPermanent, ReportProgress: func(failure error) {
 		o.ReportProgress("Retrying: %v", failure)
 	}}
 	response, node, err := hedge.CallAny(ctx, policy, nodes, func(ctx context.Context, node topology.NodeID) (*Response, error) {

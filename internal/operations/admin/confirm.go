@@ -14,8 +14,26 @@ import (
 // what the step breaks. If it returns an error, nothing changes.
 type ConfirmFunc func(ctx context.Context, damage string) error
 
-// confirmReplacement assumes that a revoked or replaced owner has an empty disk if it does not answer, and that any other has an intact one.
-func (a *Admin) confirmReplacement(ctx context.Context, statuses []statusReply, id topology.NodeID, confirm ConfirmFunc) error {
+// confirmReplacements asks once for all of ids, which are in ascending order.
+func (a *Admin) confirmReplacements(ctx context.Context, statuses []statusReply, ids []topology.NodeID, confirm ConfirmFunc) error {
+	var damages []string
+	for _, id := range slices.CompactFunc(slices.Clone(ids), func(first, second topology.NodeID) bool { return a.layout.Group(first) == a.layout.Group(second) }) {
+		if damage := a.describeReplacementDamage(statuses, id, ids); damage != "" {
+			damages = append(damages, damage)
+		}
+	}
+	switch len(damages) {
+	case 0:
+		return nil
+	case 1:
+		return confirm(ctx, damages[0])
+	}
+	return confirm(ctx, fmt.Sprintf("%s, and so may %d more groups", damages[0], len(damages)-1))
+}
+
+// describeReplacementDamage returns "" if the group of id can refill it, and its other owners in replaced. It assumes that
+// a revoked or replaced owner has an empty disk if it does not answer, and that any other has an intact one.
+func (a *Admin) describeReplacementDamage(statuses []statusReply, id topology.NodeID, replaced []topology.NodeID) string {
 	group := a.layout.Group(id)
 	var others quorum.ReadSet
 	var stale []topology.NodeID
@@ -27,16 +45,16 @@ func (a *Admin) confirmReplacement(ctx context.Context, statuses []statusReply, 
 		case hasTrust(status, quorum.Stale):
 			others.Add(quorum.Stale)
 			stale = append(stale, owner)
-		case status.GetKnownStale(), hasTrust(status, quorum.New), status == nil && a.addresses[owner].Keys.MinGeneration > 0:
+		case slices.Contains(replaced, owner), status.GetKnownStale(), hasTrust(status, quorum.New), status == nil && a.addresses[owner].Keys.MinGeneration > 0:
 			stale = append(stale, owner)
 		default:
 			others.Add(quorum.Trusted)
 		}
 	}
 	if len(stale) == 0 || others.IsSufficient(a.layout) {
-		return nil
+		return ""
 	}
-	return confirm(ctx, fmt.Sprintf("group %d may lose a majority of its disks and need a restore, because the replaced or stale owners %v are not ready", group, append(stale, id)))
+	return fmt.Sprintf("group %d may lose a majority of its disks and need a restore, because the replaced or stale owners %v are not ready", group, append(stale, id))
 }
 
 func (a *Admin) confirmNodeRevocation(ctx context.Context, statuses []statusReply, id topology.NodeID, confirm ConfirmFunc) error {

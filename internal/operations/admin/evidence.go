@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
@@ -18,8 +16,6 @@ import (
 const (
 	importBatchSize      = 128
 	evidencePollInterval = 500 * time.Millisecond
-	// evidencePollTimeout bounds the time that a watch spends on outdated addresses or dead connections.
-	evidencePollTimeout = 15 * time.Second
 )
 
 // FetchRecord is a majority read of the statements and marks of key.
@@ -62,52 +58,22 @@ func (o *Observer) FetchRevocations(ctx context.Context) (revocations []*qcmeshv
 // so that each read can use another verifier. It outlasts any outage, and follows the mesh's addresses and
 // the files of meshDirectory. It returns only when ctx ends, visit fails or a verifier rejects the request.
 func WatchEvidence(ctx context.Context, meshDirectory string, options Options, resumeToken string, visit func(*qcmeshv1.ListEvidenceResponse) error) error {
-	options.Timeout = min(options.Timeout, evidencePollTimeout)
-	mesh := &follower{options: options, meshDirectory: meshDirectory}
-	if err := mesh.loadFiles(); err != nil {
-		return err
-	}
-	observers := make(chan *Observer, 1)
-	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return mesh.sendObservers(ctx, observers) })
-	tasks.Go(func() error { return pollEvidence(ctx, observers, resumeToken, visit) })
-	return tasks.Wait()
+	return pollRegistryGroup(ctx, meshDirectory, options, evidencePollInterval, newEvidencePoll(resumeToken, visit))
 }
 
-// pollEvidence uses the latest of observers for each read.
-func pollEvidence(ctx context.Context, observers <-chan *Observer, resumeToken string, visit func(*qcmeshv1.ListEvidenceResponse) error) error {
-	var observer *Observer
-	select {
-	case observer = <-observers:
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	defer func() { observer.http.CloseIdleConnections() }()
-	for polls := time.Tick(evidencePollInterval); ; {
-		select {
-		case next := <-observers:
-			observer.http.CloseIdleConnections()
-			observer = next
-		default:
-		}
+func newEvidencePoll(resumeToken string, visit func(*qcmeshv1.ListEvidenceResponse) error) pollFunc {
+	return func(ctx context.Context, observer *Observer) (hasMore bool, err error) {
 		page, err := callAny(ctx, observer, observer.listNodes(), nodeClient.ListEvidence, &qcmeshv1.ListEvidenceRequest{PageToken: resumeToken, LoggedOnly: true})
 		if isPermanent(err) {
-			return fmt.Errorf("list evidence: %w", err)
+			return false, fmt.Errorf("list evidence: %w", err)
 		}
 		if err == nil && page.GetResumeToken() != resumeToken {
 			if err := visit(page); err != nil {
-				return err
+				return false, err
 			}
 			resumeToken = page.GetResumeToken()
 		}
-		if page.GetNextPageToken() != "" {
-			continue
-		}
-		select {
-		case <-polls:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+		return page.GetNextPageToken() != "", nil
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 func TestPollUsesTheNewestObserverAfterAFailedRead(t *testing.T) {
 	newObserver := func(onDial func()) *Observer {
 		return &Observer{
-			Options:   Options{Timeout: evidencePollTimeout, ReportProgress: func(string, ...any) {}},
+			Options:   Options{Timeout: pollTimeout, ReportProgress: func(string, ...any) {}},
 			addresses: []topology.Address{{API: "127.0.0.1"}},
 			http: &http.Client{Transport: &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) {
 				onDial()
@@ -25,7 +25,7 @@ func TestPollUsesTheNewestObserverAfterAFailedRead(t *testing.T) {
 	}
 	for range 20 { // A select among ready channels chooses at random.
 		synctest.Test(t, func(t *testing.T) {
-			ctx, cancel := context.WithTimeout(t.Context(), evidencePollTimeout+2*evidencePollInterval)
+			ctx, cancel := context.WithTimeout(t.Context(), pollTimeout+2*evidencePollInterval)
 			defer cancel()
 			observers := make(chan *Observer, 1)
 			replaceObserver(observers, newObserver(func() {}))
@@ -33,7 +33,7 @@ func TestPollUsesTheNewestObserverAfterAFailedRead(t *testing.T) {
 				replaceObserver(observers, newObserver(func() {}))
 				replaceObserver(observers, newObserver(cancel))
 			})
-			if err := pollEvidence(ctx, observers, "", nil); !errors.Is(err, context.Canceled) {
+			if err := pollLatestObserver(ctx, observers, evidencePollInterval, newEvidencePoll("", nil)); !errors.Is(err, context.Canceled) {
 				t.Errorf("error is %v, expected the cancellation by the newest observer", err)
 			}
 		})

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
@@ -18,6 +20,8 @@ import (
 
 const (
 	reconnectInterval = 3 * time.Second
+	// pollTimeout bounds the time that a poll spends on outdated addresses or dead connections.
+	pollTimeout = 15 * time.Second
 	// preferredEndpointCount is how many of a directory's endpoints a follower asks, unless none answers.
 	preferredEndpointCount = 10
 )
@@ -160,6 +164,52 @@ func (f *follower) sendObservers(ctx context.Context, observers chan *Observer) 
 		}
 		if err := f.loadFiles(); err != nil {
 			f.options.ReportProgress("warning: the earlier files stay in use: %v", err)
+		}
+	}
+}
+
+// pollFunc reads from an observer whose nodes are the registry group's owners. With hasMore, the next call follows at once.
+type pollFunc func(context.Context, *Observer) (hasMore bool, err error)
+
+// pollRegistryGroup calls poll once per interval. It outlasts any outage, and follows the mesh's addresses and
+// the files of meshDirectory. It returns only when ctx ends, poll fails or sendObservers returns.
+func pollRegistryGroup(ctx context.Context, meshDirectory string, options Options, interval time.Duration, poll pollFunc) error {
+	options.Timeout = min(options.Timeout, pollTimeout)
+	mesh := &follower{options: options, meshDirectory: meshDirectory}
+	if err := mesh.loadFiles(); err != nil {
+		return err
+	}
+	observers := make(chan *Observer, 1)
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return mesh.sendObservers(ctx, observers) })
+	tasks.Go(func() error { return pollLatestObserver(ctx, observers, interval, poll) })
+	return tasks.Wait()
+}
+
+func pollLatestObserver(ctx context.Context, observers <-chan *Observer, interval time.Duration, poll pollFunc) error {
+	var observer *Observer
+	select {
+	case observer = <-observers:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	defer func() { observer.http.CloseIdleConnections() }()
+	for polls := time.Tick(interval); ; {
+		select {
+		case next := <-observers:
+			observer.http.CloseIdleConnections()
+			observer = next
+		default:
+		}
+		if hasMore, err := poll(ctx, observer); err != nil {
+			return err
+		} else if hasMore {
+			continue
+		}
+		select {
+		case <-polls:
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
 }

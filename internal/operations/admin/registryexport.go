@@ -9,29 +9,140 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/registryexport"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
-// ErrLogDiverges means that the mesh's registry log does not start with that of an earlier export.
-var ErrLogDiverges = errors.New("the mesh's registry log does not continue the earlier export")
+// A poll that meets two unresponsive owners still ends within a second of the previous one.
+const (
+	exportPollInterval = 200 * time.Millisecond
+	exportHedgeDelay   = 150 * time.Millisecond
+)
+
+var (
+	// ErrLogDiverges means that the mesh's registry log does not start with that of an earlier export.
+	ErrLogDiverges = errors.New("the mesh's registry log does not continue the earlier export")
+	// ErrLogChanged means that the entries of an export do not lead to the checkpoint with which it began.
+	ErrLogChanged = errors.New("the registry log changed during the export")
+	// ErrNoReply marks the errors of an Exporter that a later call may not have.
+	ErrNoReply = errors.New("group 0 gives no answer")
+)
+
+// Exporter reads the registry log and the address book from the registry group. It is not safe for concurrent use.
+type Exporter struct {
+	observer *Observer
+	// owners starts with the one that answered last. An unresponsive one would otherwise delay every page.
+	owners     []topology.NodeID
+	hedgeDelay time.Duration
+}
+
+// NewExporter returns an exporter that uses the connections of o.
+func (o *Observer) NewExporter() *Exporter {
+	return &Exporter{observer: o, owners: o.listOwners(topology.RegistryGroup), hedgeDelay: hedgeDelay}
+}
+
+// PollExporter calls poll five times a second, until ctx ends or poll fails with another error than ErrNoReply or ErrLogChanged.
+// It follows the mesh's addresses and the files of meshDirectory.
+func PollExporter(ctx context.Context, meshDirectory string, options Options, poll func(context.Context, *Exporter) error) error {
+	exporter := &Exporter{hedgeDelay: exportHedgeDelay}
+	return pollRegistryGroup(ctx, meshDirectory, options, exportPollInterval, func(ctx context.Context, observer *Observer) (bool, error) {
+		if exporter.observer = observer; len(exporter.owners) != len(observer.addresses) {
+			exporter.owners = observer.listNodes()
+		}
+		err := poll(ctx, exporter)
+		if errors.Is(err, ErrNoReply) || errors.Is(err, ErrLogChanged) {
+			if ctx.Err() == nil {
+				options.ReportProgress("warning: %v", err)
+			}
+			return false, nil
+		}
+		return false, err
+	})
+}
+
+func markRetryable(err error) error {
+	if isPermanent(err) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrNoReply, err)
+}
+
+// FetchPage returns entries from startIndex on. Its checkpoint covers every entry that was chosen before the call.
+func (e *Exporter) FetchPage(ctx context.Context, startIndex uint64) (*qcmeshv1.ExportRegistryResponse, error) {
+	page := fetchHedgedReply(ctx, e.observer, e.hedgeDelay, e.owners, nodeClient.ExportRegistry, &qcmeshv1.ExportRegistryRequest{StartIndex: startIndex})
+	if page.err != nil {
+		return nil, fmt.Errorf("read the registry log: %w", markRetryable(page.err))
+	}
+	index := slices.Index(e.owners, page.node)
+	e.owners[0], e.owners[index] = e.owners[index], e.owners[0]
+	return page.response, nil
+}
+
+// CopyEntries writes the entries up to the checkpoint of page, which must start where writer ends. It calls visit after each.
+func (e *Exporter) CopyEntries(ctx context.Context, page *qcmeshv1.ExportRegistryResponse, writer *registryexport.Writer, visit func()) (err error) {
+	end, entries, progress := page.Checkpoint, page.Entries, time.Tick(progressInterval)
+	for len(entries) > 0 && writer.Checkpoint.Size < end.GetSize() {
+		if err := writer.WriteEntry(entries[0]); err != nil {
+			return err
+		}
+		visit()
+		if entries = entries[1:]; len(entries) == 0 && writer.Checkpoint.Size < end.GetSize() {
+			if page, err = e.FetchPage(ctx, writer.Checkpoint.Size); err != nil {
+				return err
+			}
+			entries = page.Entries
+		}
+		select {
+		case <-progress:
+			e.observer.ReportProgress("Exported %d of %d entries.", writer.Checkpoint.Size, end.GetSize())
+		default:
+		}
+	}
+	if actual := writer.Checkpoint; !bytes.Equal(actual.Head[:], end.GetHeadHash()) {
+		return fmt.Errorf("%w: it has head %x at size %d, expected %x at size %d", ErrLogChanged, actual.Head, actual.Size, end.GetHeadHash(), end.GetSize())
+	}
+	return nil
+}
+
+// FetchAddressBook returns the newest address book of a majority of the owners, and so one with every
+// confirmed revocation. It returns nil if that book has a lower version than minVersion.
+func (e *Exporter) FetchAddressBook(ctx context.Context, anchor authority.Anchor, minVersion uint64) (newest authority.Signed, version uint64, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replies, request := make(chan reply[qcmeshv1.GetAddressBookResponse], len(e.owners)), &qcmeshv1.GetAddressBookRequest{MinVersion: minVersion}
+	silent := *e.observer // One stopped owner is no reason for a message.
+	silent.ReportProgress = func(string, ...any) {}
+	for _, owner := range e.owners {
+		go func() {
+			replies <- fetchFirstReply(ctx, &silent, []topology.NodeID{owner}, nodeClient.GetAddressBook, request)
+		}()
+	}
+	missingCount := topology.Layout{Replicas: len(e.owners)}.Majority()
+	for range e.owners {
+		result := <-replies
+		if signed := result.response.GetSignedAddressBook(); len(signed) > 0 {
+			var book *topology.AddressBook
+			if book, result.err = topology.OpenAddressBook(anchor, nil, signed); result.err == nil && book.Version >= max(minVersion, version) {
+				newest, version = signed, book.Version
+			}
+		}
+		if result.err != nil {
+			err = result.err
+		} else if missingCount--; missingCount == 0 {
+			return newest, version, nil
+		}
+	}
+	return nil, 0, fmt.Errorf("read the address book: %w", markRetryable(err))
+}
 
 // ExportRegistry writes every entry that was chosen before the call, in the format of package registryexport.
 // If earlier is not nil, the log must start with that prefix.
 func (o *Observer) ExportRegistry(ctx context.Context, output io.Writer, earlier *registry.Checkpoint) (checkpoint registry.Checkpoint, err error) {
-	owners := o.listOwners(topology.RegistryGroup)
-	fetchPage := func(startIndex uint64) (*qcmeshv1.ExportRegistryResponse, error) {
-		page := fetchFirstReply(ctx, o, owners, nodeClient.ExportRegistry, &qcmeshv1.ExportRegistryRequest{StartIndex: startIndex})
-		if page.err != nil {
-			return nil, fmt.Errorf("read the registry log: %w", page.err)
-		}
-		index := slices.Index(owners, page.node) // An unresponsive owner would otherwise delay every page.
-		owners[0], owners[index] = owners[index], owners[0]
-		return page.response, nil
-	}
-	page, err := fetchPage(0)
+	exporter := o.NewExporter()
+	page, err := exporter.FetchPage(ctx, 0)
 	if err != nil {
 		return checkpoint, err
 	}
@@ -39,29 +150,12 @@ func (o *Observer) ExportRegistry(ctx context.Context, output io.Writer, earlier
 	if err != nil {
 		return checkpoint, err
 	}
-	end, hasEarlier, progress := page.Checkpoint, earlier == nil || *earlier == writer.Checkpoint, time.Tick(progressInterval)
-	for len(page.Entries) > 0 && writer.Checkpoint.Size < end.GetSize() {
-		if err := writer.WriteEntry(page.Entries[0]); err != nil {
-			return checkpoint, err
-		}
-		page.Entries, hasEarlier = page.Entries[1:], hasEarlier || *earlier == writer.Checkpoint
-		if len(page.Entries) == 0 && writer.Checkpoint.Size < end.GetSize() {
-			if page, err = fetchPage(writer.Checkpoint.Size); err != nil {
-				return checkpoint, err
-			}
-		}
-		select {
-		case <-progress:
-			o.ReportProgress("Exported %d of %d entries.", writer.Checkpoint.Size, end.GetSize())
-		default:
-		}
+	hasEarlier := earlier == nil || *earlier == writer.Checkpoint
+	if err := exporter.CopyEntries(ctx, page, writer, func() { hasEarlier = hasEarlier || *earlier == writer.Checkpoint }); err != nil {
+		return checkpoint, err
 	}
-	switch checkpoint = writer.Checkpoint; {
-	case !bytes.Equal(checkpoint.Head[:], end.GetHeadHash()):
-		return checkpoint, fmt.Errorf("the registry log changed during the export: it has head %x at size %d, expected %x at size %d",
-			checkpoint.Head, checkpoint.Size, end.GetHeadHash(), end.GetSize())
-	case !hasEarlier:
+	if !hasEarlier {
 		return checkpoint, ErrLogDiverges
 	}
-	return checkpoint, writer.WriteCheckpoint()
+	return writer.Checkpoint, writer.WriteCheckpoint()
 }

@@ -56,6 +56,11 @@ type RestoreResult struct {
 	// LostUpdates describes the updates for which the restore ends with ErrUpdateLost.
 	LostUpdates []string `json:"lostUpdates,omitempty"`
 	Warnings    []string `json:"warnings,omitempty"`
+	// SuccessorFile is a registry file with the next epoch of SuccessorCount committees. ResultFile has this result. A dry run has neither.
+	SuccessorFile  string `json:"successorFile,omitempty"`
+	SuccessorCount int    `json:"successorCount,omitempty"`
+	ResultFile     string `json:"resultFile,omitempty"`
+	OmittedCommittees
 }
 
 // Restore activates groups that may have lost acknowledged records, after it has
@@ -299,6 +304,9 @@ func (a *Admin) finishRestore(ctx context.Context, state *registry.State, result
 		result.Warnings = append(result.Warnings, slices.DeleteFunc(order.Plan.Warnings, func(warning string) bool {
 			return slices.Contains(result.Warnings, warning)
 		})...)
+	}
+	if err := a.saveRestoreFiles(state, result); err != nil {
+		return nil, fmt.Errorf("the groups are restored, but the result is not saved (it is safe to run the command again): %w", err)
 	}
 	if options.Report != nil {
 		if err := options.Report(result); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -300,8 +301,9 @@ func compareCheckpoints(replies []statusReply) Consistency {
 	return result
 }
 
-// StopCheck says whether a node can be stopped now.
+// StopCheck says whether a node, or all nodes of a host or a site, can be stopped now.
 type StopCheck struct {
+	// Node is the name of the node, host or site.
 	Node       string `json:"node"`
 	SafeToStop bool   `json:"safeToStop"`
 	Reason     string `json:"reason"`
@@ -325,9 +327,47 @@ func (o *Observer) CheckSafeToStop(ctx context.Context, id topology.NodeID) Stop
 	return o.checkPeersSuffice(id, owners)
 }
 
-func (o *Observer) checkPeersSuffice(id topology.NodeID, owners []statusReply) StopCheck {
+// CheckDomainSafeToStop is CheckSafeToStop for all nodes of the host or site name together.
+func (o *Observer) CheckDomainSafeToStop(ctx context.Context, name string) (StopCheck, error) {
+	check, current := StopCheck{Node: name}, *o
+	var statuses []statusReply
+	for isNewer := true; isNewer; {
+		statuses = current.fetchStatusesWith(ctx, current.listNodes(), &qcmeshv1.GetStatusRequest{ProbePeers: true})
+		var err error
+		if isNewer, err = current.fetchNewerAddresses(ctx, statuses); err != nil {
+			return check, err
+		}
+	}
+	ids, err := meshdirectory.FailureDomain{HostName: name, Site: name}.SelectNodes(current.addresses)
+	if err != nil {
+		return check, err
+	}
+	var groupCount int
+	var failures []string
+	for owners := range slices.Chunk(statuses, current.layout.Replicas) {
+		index := slices.IndexFunc(owners, func(owner statusReply) bool { return slices.Contains(ids, owner.node) })
+		if index < 0 {
+			continue
+		}
+		groupCount++
+		if mismatch := describeProtocolMismatch(owners); mismatch != "" {
+			failures = append(failures, mismatch)
+		} else if groupCheck := current.checkPeersSuffice(owners[index].node, owners, ids...); !groupCheck.SafeToStop {
+			failures = append(failures, groupCheck.Reason)
+		}
+	}
+	if check.SafeToStop = len(failures) == 0; check.SafeToStop {
+		check.Reason = fmt.Sprintf("each of %d groups has enough ready owners without its %d nodes", groupCount, len(ids))
+	} else {
+		check.Reason = fmt.Sprintf("%d of %d groups need its nodes, such as: %s", len(failures), groupCount, failures[0])
+	}
+	return check, nil
+}
+
+// checkPeersSuffice omits id and alsoStopped from owners, which are those of the group of id.
+func (o *Observer) checkPeersSuffice(id topology.NodeID, owners []statusReply, alsoStopped ...topology.NodeID) StopCheck {
 	group := o.layout.Group(id)
-	peers := slices.DeleteFunc(slices.Clone(owners), func(owner statusReply) bool { return owner.node == id })
+	peers := slices.DeleteFunc(slices.Clone(owners), func(owner statusReply) bool { return owner.node == id || slices.Contains(alsoStopped, owner.node) })
 	connected := listAnswering(findConnectedSet(listReady(peers)))
 	var unready []string
 	for _, peer := range peers {

@@ -204,23 +204,32 @@ func (a *Admin) findActivatedGroupCount(ctx context.Context, statuses []statusRe
 	return groupCount, nil
 }
 
-// ReplaceNode prepares node id to start on host with an empty disk, and
-// publishes its address. It does not need the registry group.
-func (a *Admin) ReplaceNode(ctx context.Context, id topology.NodeID, host meshdirectory.Host, confirm ConfirmFunc) (*TopologyChange, error) {
+// ReplaceNodes prepares the nodes that plan selects from the newest addresses to start on their new hosts
+// with empty disks, and publishes their addresses. It does not need the registry group.
+func (a *Admin) ReplaceNodes(ctx context.Context, plan func([]topology.Address) ([]meshdirectory.Replacement, error), confirm ConfirmFunc) (*TopologyChange, error) {
+	var ids []topology.NodeID
 	change, err := a.changeTopology(ctx, func(statuses []statusReply) ([]topology.NodeID, error) {
-		if a.addresses[id].IsRetired() {
-			return nil, fmt.Errorf("%s: %w", id, errRetired)
-		}
-		if findStatus(statuses, id).err == nil {
-			return nil, fmt.Errorf("%s is running at %s; check `qcmesh status --safe-to-stop %[1]s` and stop it first", id, a.addresses[id].API)
-		}
-		if err := a.confirmReplacement(ctx, statuses, id, confirm); err != nil {
+		replacements, err := plan(a.addresses)
+		if err != nil {
 			return nil, err
 		}
-		return []topology.NodeID{id}, a.mesh.ReplaceNode(id, host)
+		for _, replacement := range replacements {
+			id := replacement.Node
+			if a.addresses[id].IsRetired() {
+				return nil, fmt.Errorf("%s: %w", id, errRetired)
+			}
+			if findStatus(statuses, id).err == nil {
+				return nil, fmt.Errorf("%s is running at %s; check `qcmesh status --safe-to-stop %[1]s` and stop it first", id, a.addresses[id].API)
+			}
+			ids = append(ids, id)
+		}
+		if err := a.confirmReplacements(ctx, statuses, ids, confirm); err != nil {
+			return nil, err
+		}
+		return ids, a.mesh.ReplaceNodes(replacements)
 	})
 	if err == nil {
-		change.Warnings = append(change.Warnings, a.listAnchorWarnings(id)...)
+		change.Warnings = append(change.Warnings, a.listAnchorWarnings(ids[0])...)
 	}
 	return change, err
 }

@@ -35,42 +35,67 @@ func (m *Mesh) checkReachable(host Host) error {
 	return nil
 }
 
-// ReplaceNode gives node id a new directory with a new key and no data, and writes
-// an address book that revokes its earlier keys. An empty host name keeps the
-// address, and an empty site is that of the host if it is known, and otherwise the
-// node's. The previous directory is renamed, never deleted.
+// Replacement names the new host of a node. An empty host name keeps the address, and
+// an empty site is that of the host if it is known, and otherwise the node's.
+type Replacement struct {
+	Node topology.NodeID
+	Host Host
+}
+
+// ReplaceNode is ReplaceNodes for one node.
 func (m *Mesh) ReplaceNode(id topology.NodeID, host Host) error {
-	anchorDirectory, err := m.FindNodeAnchorDirectory(id)
-	if err != nil {
-		return err
+	return m.ReplaceNodes([]Replacement{{id, host}})
+}
+
+// ReplaceNodes gives each node a new directory with a new key and no data, and writes one
+// address book that revokes their earlier keys. The previous directories are renamed, never deleted.
+func (m *Mesh) ReplaceNodes(replacements []Replacement) (err error) {
+	ids, anchorDirectories := make([]topology.NodeID, len(replacements)), map[topology.NodeID]string{}
+	for index, replacement := range replacements {
+		ids[index] = replacement.Node
+		if anchorDirectories[replacement.Node], err = m.FindNodeAnchorDirectory(replacement.Node); err != nil {
+			return err
+		}
 	}
 	err = m.changeAddressBook(func() error {
-		address, err := m.chooseReplacementAddress(m.AddressBook.Nodes[id], host)
-		if err != nil {
-			return err
+		for _, replacement := range replacements {
+			address, err := m.chooseReplacementAddress(m.AddressBook.Nodes[replacement.Node], replacement.Host)
+			if err != nil {
+				return err
+			}
+			address.Keys = m.AddressBook.Nodes[replacement.Node].Keys // The new generation must exceed them.
+			m.AddressBook.Nodes[replacement.Node] = address
 		}
 		if err := m.reserveVersion(); err != nil {
 			return err
 		}
-		m.AddressBook.Nodes[id] = address
-		generation := m.revokeKeys(id, m.chooseKeyGeneration(id)).MinGeneration
-		if err := writeGeneration(m.getPendingGenerationPath(id), generation); err != nil {
-			return err
+		generation := m.chooseKeyGeneration(ids...)
+		for _, id := range ids {
+			m.revokeKeys(id, generation)
+			if err := writeGeneration(m.getPendingGenerationPath(id), generation); err != nil {
+				return err
+			}
+			if err := moveAside(config.GetNodeDirectory(m.Directory, id), fmt.Sprint(replacedSuffix, m.AddressBook.Version)); err != nil {
+				return err
+			}
+			if err := m.issueNodeKey(id); err != nil {
+				return err
+			}
 		}
-		if err := moveAside(config.GetNodeDirectory(m.Directory, id), fmt.Sprint(replacedSuffix, m.AddressBook.Version)); err != nil {
-			return err
-		}
-		if err := m.issueNodeKey(id); err != nil {
-			return err
-		}
-		// A formatted disk would claim that the node never acknowledged a record.
-		// The journal of the replaced node may be in anchorDirectory, so the subdirectory is new too.
-		return m.writeNode(id, config.NodeSettings{AnchorDirectory: anchorDirectory, AnchorSubdirectory: fmt.Sprintf("%s.%d", id, generation)})
+		// Each directory gets the address book with all of the keys.
+		return parallel.RunEach(ids, func(id topology.NodeID) error {
+			// A formatted disk would claim that the node never acknowledged a record.
+			// The journal of the replaced node may be in its anchor directory, so the subdirectory is new too.
+			return m.writeNode(id, config.NodeSettings{AnchorDirectory: anchorDirectories[id], AnchorSubdirectory: fmt.Sprintf("%s.%d", id, generation)})
+		})
 	})
 	if err != nil {
 		return err
 	}
-	return errors.Join(os.Remove(m.getPendingGenerationPath(id)), atomicfile.SyncDirectory(GetAdminDirectory(m.Directory)))
+	for _, id := range ids {
+		err = errors.Join(err, os.Remove(m.getPendingGenerationPath(id)))
+	}
+	return errors.Join(err, atomicfile.SyncDirectory(GetAdminDirectory(m.Directory)))
 }
 
 func (m *Mesh) chooseReplacementAddress(previous topology.Address, host Host) (topology.Address, error) {

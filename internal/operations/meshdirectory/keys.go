@@ -50,11 +50,15 @@ func (m *Mesh) revokeKeys(id topology.NodeID, generation topology.KeyGeneration)
 	return keys
 }
 
-// chooseKeyGeneration exceeds the known keys of node id, which after a read of the registry group include every
+// chooseKeyGeneration exceeds the known keys of the nodes ids, which after a read of the registry group include every
 // committed one, and those of interrupted commands. The clock only orders the uncommitted keys of other copies of the admin directory.
-func (m *Mesh) chooseKeyGeneration(id topology.NodeID) topology.KeyGeneration {
-	known := max(m.AddressBook.GetKeys(id).MinGeneration, m.ReportedGenerations[id]) + topology.KeyGeneration(m.interruptedVersionCount)
-	return m.chooseGenerationAbove(max(known, readGeneration(m.getPendingGenerationPath(id))))
+func (m *Mesh) chooseKeyGeneration(ids ...topology.NodeID) topology.KeyGeneration {
+	var highest topology.KeyGeneration
+	for _, id := range ids {
+		known := max(m.AddressBook.GetKeys(id).MinGeneration, m.ReportedGenerations[id]) + topology.KeyGeneration(m.interruptedVersionCount)
+		highest = max(highest, known, readGeneration(m.getPendingGenerationPath(id)))
+	}
+	return m.chooseGenerationAbove(highest)
 }
 
 func (m *Mesh) chooseGenerationAbove(known topology.KeyGeneration) topology.KeyGeneration {

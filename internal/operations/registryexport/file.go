@@ -91,8 +91,13 @@ func NewWriter(output io.Writer, message *qcmeshv1.Genesis) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{Checkpoint: registry.NewState(genesis).Checkpoint(), encoder: json.NewEncoder(output)}
+	w := ResumeWriter(output, registry.NewState(genesis).Checkpoint())
 	return w, w.encoder.Encode(header)
+}
+
+// ResumeWriter continues a file whose last line has the last entry of checkpoint.
+func ResumeWriter(output io.Writer, checkpoint registry.Checkpoint) *Writer {
+	return &Writer{Checkpoint: checkpoint, encoder: json.NewEncoder(output)}
 }
 
 // WriteEntry appends an encoded registry.Entry.
@@ -207,7 +212,11 @@ func readFile(path string, read func(*reader) error) error {
 		return err
 	}
 	defer file.Close()
-	r := newReader(file)
+	return readStream(path, file, read)
+}
+
+func readStream(path string, source io.Reader, read func(*reader) error) error {
+	r := newReader(source)
 	if err := read(r); err != nil {
 		return fmt.Errorf("%s: line %d: %w", path, r.lineNumber, err)
 	}

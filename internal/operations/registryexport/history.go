@@ -68,9 +68,18 @@ func (p Replayer) ReplayFile(ctx context.Context, path string) (*History, error)
 
 // replayAndVisit is ReplayFile that calls visit at each log size, from 0 up.
 func (p Replayer) replayAndVisit(ctx context.Context, path string, visit func(*History)) (*History, error) {
+	return p.replaySource(ctx, path, func(read func(*reader) error) error { return readFile(path, read) }, visit)
+}
+
+// ReplayPrefix is ReplayFile for the start of a file.
+func (p Replayer) ReplayPrefix(ctx context.Context, prefix Prefix) (*History, error) {
+	return p.replaySource(ctx, prefix.Path, prefix.readLines, func(*History) {})
+}
+
+func (p Replayer) replaySource(ctx context.Context, path string, readSource func(func(*reader) error) error, visit func(*History)) (*History, error) {
 	h := &History{committees: map[string]*committeeHistory{}, restoreIDs: map[topology.GroupID]uint64{}, isRevoked: map[string]bool{}}
 	progress := time.Tick(progressInterval)
-	return h, readFile(path, func(r *reader) (err error) {
+	return h, readSource(func(r *reader) (err error) {
 		if h.Genesis, err = r.readGenesis(); err != nil {
 			return err
 		}

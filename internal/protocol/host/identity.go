@@ -29,6 +29,12 @@ func NewIdentity(genesis registry.Genesis, node topology.NodeID) Identity {
 	return Identity{GenesisHash: registry.NewState(genesis).Checkpoint().Head, Node: node}
 }
 
+// DecodeIdentity returns the identity in a store's record, if the record has one.
+func DecodeIdentity(key storage.Key, value []byte) (identity Identity, isIdentity bool) {
+	isIdentity = key == identityKey && codec.Decode(value, &identity) == nil
+	return identity, isIdentity
+}
+
 // Code implements codec.Value.
 func (i *Identity) Code(c *codec.Coder) {
 	c.Array(i.GenesisHash[:])

@@ -715,7 +715,9 @@ func (*InstallAddressBookResponse) Descriptor() ([]byte, []int) {
 }
 
 type GetAddressBookRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The response is empty if the node's book has a lower version.
+	MinVersion    uint64 `protobuf:"varint,1,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -748,6 +750,13 @@ func (x *GetAddressBookRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetAddressBookRequest.ProtoReflect.Descriptor instead.
 func (*GetAddressBookRequest) Descriptor() ([]byte, []int) {
 	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GetAddressBookRequest) GetMinVersion() uint64 {
+	if x != nil {
+		return x.MinVersion
+	}
+	return 0
 }
 
 type GetAddressBookResponse struct {
@@ -1671,8 +1680,10 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"K\n" +
 	"\x19InstallAddressBookRequest\x12.\n" +
 	"\x13signed_address_book\x18\x01 \x01(\fR\x11signedAddressBook\"\x1c\n" +
-	"\x1aInstallAddressBookResponse\"\x17\n" +
-	"\x15GetAddressBookRequest\"H\n" +
+	"\x1aInstallAddressBookResponse\"8\n" +
+	"\x15GetAddressBookRequest\x12\x1f\n" +
+	"\vmin_version\x18\x01 \x01(\x04R\n" +
+	"minVersion\"H\n" +
 	"\x16GetAddressBookResponse\x12.\n" +
 	"\x13signed_address_book\x18\x01 \x01(\fR\x11signedAddressBook\"8\n" +
 	"\x13BeginRestoreRequest\x12!\n" +

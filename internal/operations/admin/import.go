@@ -1,0 +1,120 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/registryexport"
+)
+
+// ErrSupersededUpdates reports updates that a stolen key may have signed, and that a restore would sign with the current one.
+var ErrSupersededUpdates = errors.New("the log has updates that the journal lacks, and whose authority key has since been replaced")
+
+// ImportCounts counts what a log has added to the journal.
+type ImportCounts struct {
+	UpdateCount int `json:"importedUpdateCount"`
+	ProofCount  int `json:"importedProofCount"`
+}
+
+// ImportLog gives the journal what a command would have copied from a mesh with the log in source, whose replay is state.
+// It contacts no node. Unless acceptsSuperseded is set, it fails with ErrSupersededUpdates before it writes anything.
+func (a *Admin) ImportLog(source registryexport.Prefix, state *registry.State, acceptsSuperseded bool) (counts ImportCounts, err error) {
+	if actual, expected := state.CheckpointAt(0).Head, registry.NewState(a.mesh.Genesis).Checkpoint().Head; actual != expected {
+		return counts, fmt.Errorf("%s belongs to another mesh: it has the genesis hash %x, expected %x", source.Path, actual, expected)
+	}
+	index, err := a.readJournalIndex()
+	if err != nil {
+		return counts, err
+	}
+	saved, err := index.readProofs()
+	if err != nil {
+		return counts, err
+	}
+	if !acceptsSuperseded {
+		err := visitMissingUpdates(source, state, index, func(_ uint64, _ int, signed authority.Signed) error {
+			if !a.hasCurrentSignature(signed) {
+				return ErrSupersededUpdates
+			}
+			return nil
+		})
+		if err != nil {
+			return counts, err
+		}
+	}
+	knownCount := len(index.updateNames)
+	err = visitMissingUpdates(source, state, index, func(logSize uint64, indexInEntry int, signed authority.Signed) error {
+		return a.appendIfMissing(index, logSize, indexInEntry, signed)
+	})
+	if err != nil {
+		return counts, err
+	}
+	counts.UpdateCount = len(index.updateNames) - knownCount
+	for _, logged := range state.ListEvidence() {
+		if !saved.hasSigner(logged.Evidence) {
+			counts.ProofCount++
+		}
+	}
+	if err := errors.Join(atomicfile.MakeDirectory(index.directory, 0o700), index.copyMissingProofs(state)); err != nil {
+		return counts, err
+	}
+	for _, update := range state.ListUpdates() {
+		if index.updateNames[formatUpdateHash(update.Hash)] == "" {
+			continue // It lacks the authority's signature.
+		}
+		if err := index.addConfirmation(buildConfirmation(state, update), state.GetHighestRestoreID(), update.IsValid); err != nil {
+			return counts, err
+		}
+	}
+	return counts, atomicfile.SyncDirectory(index.directory)
+}
+
+// visitMissingUpdates calls visit with each update that state lists and index lacks, and with the size of the log before it.
+func visitMissingUpdates(source registryexport.Prefix, state *registry.State, index *journalIndex, visit func(logSize uint64, indexInEntry int, signed authority.Signed) error) error {
+	isListed, logSize := map[registry.UpdateHash]bool{}, uint64(0)
+	for _, update := range state.ListUpdates() {
+		isListed[update.Hash] = true
+	}
+	_, err := source.ReadEntries(func(encoded []byte) error {
+		var entry registry.Entry
+		if err := codec.Decode(encoded, &entry); err != nil {
+			return err
+		}
+		for indexInEntry, signed := range entry.Updates {
+			if hash := registry.HashUpdate(signed); isListed[hash] && index.updateNames[formatUpdateHash(hash)] == "" {
+				if err := visit(logSize, indexInEntry, signed); err != nil {
+					return err
+				}
+			}
+		}
+		logSize++
+		return nil
+	})
+	return err
+}
+
+// ImportAddressBook adopts signed if it is newer than the admin directory's book, under the rules for a book from the mesh.
+// It contacts no node, and returns the version that the directory has afterwards. The caller holds the directory's lock.
+func (a *Admin) ImportAddressBook(signed authority.Signed) (version uint64, err error) {
+	book, err := topology.OpenAddressBook(a.mesh.Genesis.Anchor, nil, signed)
+	if err != nil {
+		return 0, err
+	}
+	older, newer := book, &a.mesh.AddressBook
+	isNewer := book.Version > newer.Version
+	if isNewer {
+		older, newer = newer, older
+	}
+	// A rotation may have discarded a book of an earlier generation.
+	if err := newer.CheckIncludes(older); err != nil && topology.IsSameGeneration(older.Version, newer.Version) {
+		return 0, fmt.Errorf("version %d is no successor of version %d: it %w; use the newest copy of the admin directory", newer.Version, older.Version, err)
+	}
+	if isNewer {
+		err = a.mesh.AdoptAddressBook(signed, a.reviewAdoption)
+	}
+	return a.mesh.AddressBook.Version, err
+}

@@ -1,0 +1,317 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/gofrs/flock"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
+	"github.com/wilhaven/qcmesh/internal/base/fileowner"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/registryexport"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+const (
+	lockName = ".lock"
+	// refreshInterval is how often Follow advances Manifest.CurrentAt while the log does not change.
+	refreshInterval = 10 * time.Second
+)
+
+// Progress describes a backup after a durable change.
+type Progress struct {
+	Directory          string    `json:"directory"`
+	Mesh               string    `json:"mesh"`
+	CurrentAt          time.Time `json:"currentAt"`
+	Log                LogFile   `json:"log"`
+	AddressBookVersion uint64    `json:"addressBookVersion,string"`
+}
+
+// Writer creates or extends the backup in one directory, which it locks.
+type Writer struct {
+	directory      string
+	lock           *flock.Flock
+	reportProgress func(format string, arguments ...any)
+	// manifest is nil until the backup is complete. From then on, genesis does not change.
+	manifest    atomic.Pointer[Manifest]
+	genesis     registry.Genesis
+	bookVersion atomic.Uint64
+}
+
+// OpenWriter fails unless directory is missing, empty or has an intact backup.
+func OpenWriter(directory string, reportProgress func(format string, arguments ...any)) (*Writer, error) {
+	if err := checkTarget(directory); err != nil {
+		return nil, err
+	}
+	if err := atomicfile.MakeDirectory(directory, 0o700); err != nil {
+		return nil, err
+	}
+	w := &Writer{directory: directory, lock: fileowner.NewLock(filepath.Join(directory, lockName)), reportProgress: reportProgress}
+	if isLocked, err := w.lock.TryLock(); err != nil {
+		return nil, err
+	} else if !isLocked {
+		return nil, fmt.Errorf("another `qcmesh backup create` is writing to %s", directory)
+	}
+	if err := w.loadBackup(); err != nil && !errors.Is(err, ErrNoBackup) {
+		return nil, errors.Join(fmt.Errorf("%w; keep this backup, and create one in a new directory", err), w.Close())
+	}
+	return w, nil
+}
+
+// Close releases the directory.
+func (w *Writer) Close() error { return w.lock.Close() }
+
+// checkTarget allows, without a manifest, only what a file system or an interrupted first run leaves.
+func checkTarget(directory string) error {
+	entries, err := os.ReadDir(directory)
+	if errors.Is(err, fs.ErrNotExist) || atomicfile.IsPresent(filepath.Join(directory, manifestName)) {
+		return nil
+	}
+	for _, entry := range entries {
+		if name := entry.Name(); !strings.HasPrefix(name, ".") && name != "lost+found" && name != config.AddressBookFile && !isLogName(name) {
+			return fmt.Errorf("%s has %q and no backup, expected a new or empty directory", directory, name)
+		}
+	}
+	return err
+}
+
+func (w *Writer) loadBackup() error {
+	manifest, err := readManifest(w.directory)
+	if err != nil {
+		return err
+	}
+	for _, log := range manifest.Logs {
+		if w.genesis, err = log.getPrefix(w.directory).ReadEntries(func([]byte) error { return nil }); err != nil {
+			return err
+		}
+		if err := manifest.checkGenesis(log.Name, w.genesis); err != nil {
+			return err
+		}
+		// A crash during an append has left a torn end.
+		if _, err := w.extendFile(log, func(*registryexport.Writer) error { return nil }); err != nil {
+			return err
+		}
+	}
+	w.manifest.Store(manifest)
+	return w.loadBookVersion()
+}
+
+func (w *Writer) loadBookVersion() error {
+	_, book, err := readAddressBook(w.directory, w.genesis)
+	if err == nil {
+		w.bookVersion.Store(book.Version)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// Update returns once the backup durably has every log entry that was chosen before the call, and every confirmed address book change.
+func (w *Writer) Update(ctx context.Context, exporter *admin.Exporter) (Progress, error) {
+	if _, err := w.saveLog(ctx, exporter, 0); err != nil {
+		return Progress{}, err
+	}
+	_, err := w.saveAddressBook(ctx, exporter)
+	return w.getProgress(), err
+}
+
+// Follow keeps the backup current until ctx ends or a file cannot be written. It calls report, possibly
+// concurrently, once the log is current and after each change.
+func (w *Writer) Follow(ctx context.Context, meshDirectory string, options admin.Options, report func(Progress) error) error {
+	// A node's key can be revoked while the registry group is not ready, so the address book does not wait for the log.
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error {
+		isReported := false
+		return admin.PollExporter(ctx, meshDirectory, options, func(ctx context.Context, exporter *admin.Exporter) error {
+			isChanged, err := w.saveLog(ctx, exporter, refreshInterval)
+			if err != nil || isReported && !isChanged {
+				return err
+			}
+			isReported = true
+			return report(w.getProgress())
+		})
+	})
+	tasks.Go(func() error {
+		return admin.PollExporter(ctx, meshDirectory, options, func(ctx context.Context, exporter *admin.Exporter) error {
+			if w.manifest.Load() == nil {
+				return nil // saveLog gets the first book.
+			}
+			if isChanged, err := w.saveAddressBook(ctx, exporter); err != nil || !isChanged {
+				return err
+			}
+			return report(w.getProgress())
+		})
+	})
+	return tasks.Wait()
+}
+
+func (w *Writer) getProgress() Progress {
+	manifest := w.manifest.Load()
+	return Progress{Directory: w.directory, Mesh: manifest.Mesh, CurrentAt: manifest.CurrentAt, Log: manifest.Logs[len(manifest.Logs)-1], AddressBookVersion: w.bookVersion.Load()}
+}
+
+func (w *Writer) saveAddressBook(ctx context.Context, exporter *admin.Exporter) (isChanged bool, err error) {
+	signed, version, err := exporter.FetchAddressBook(ctx, w.genesis.Anchor, w.bookVersion.Load()+1)
+	if err != nil || signed == nil {
+		return false, err
+	}
+	if err := atomicfile.WriteDurably(filepath.Join(w.directory, config.AddressBookFile), signed); err != nil {
+		return false, err
+	}
+	w.bookVersion.Store(version)
+	return true, nil
+}
+
+// saveLog makes the mesh's log the last of the manifest. If that changes nothing else, it advances CurrentAt only beyond maxAge.
+func (w *Writer) saveLog(ctx context.Context, exporter *admin.Exporter, maxAge time.Duration) (isChanged bool, err error) {
+	startTime, previous := time.Now().UTC(), w.manifest.Load()
+	var logs []LogFile
+	if previous != nil {
+		logs = slices.Clone(previous.Logs)
+	}
+	current, index, err := w.extendAnyLog(ctx, exporter, logs)
+	if err == nil && index < 0 {
+		current, err = w.addLog(ctx, exporter)
+	}
+	if err != nil {
+		return false, err
+	}
+	isChanged = previous == nil || current != logs[len(logs)-1]
+	if !isChanged && startTime.Sub(previous.CurrentAt).Abs() < maxAge {
+		return false, nil
+	}
+	if index != len(logs)-1 && previous != nil {
+		w.reportProgress("warning: the mesh's registry log does not continue %s, so the mesh was rolled back or restored; the backup keeps that file, and continues in %s",
+			logs[len(logs)-1].Name, current.Name)
+	}
+	if index >= 0 {
+		logs = slices.Delete(logs, index, index+1)
+	}
+	next := &Manifest{Version: formatVersion, Mesh: w.genesis.Anchor.Mesh, GenesisHash: hashGenesis(w.genesis), CurrentAt: startTime, Logs: append(logs, current)}
+	if err := next.write(w.directory); err != nil {
+		return false, err
+	}
+	w.manifest.Store(next)
+	return isChanged, nil
+}
+
+// fetchPage fails if the mesh is not the backup's. Before the first backup it sets w.genesis.
+func (w *Writer) fetchPage(ctx context.Context, exporter *admin.Exporter, startIndex uint64) (*qcmeshv1.ExportRegistryResponse, error) {
+	page, err := exporter.FetchPage(ctx, startIndex)
+	if err != nil {
+		return nil, err
+	}
+	genesis, err := registryexport.ConvertGenesis(page.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	if manifest := w.manifest.Load(); manifest != nil {
+		return page, manifest.checkGenesis("the running mesh", genesis)
+	}
+	w.genesis = genesis
+	return page, nil
+}
+
+// extendAnyLog extends the last of logs that the mesh's log continues, and returns its index, or -1.
+func (w *Writer) extendAnyLog(ctx context.Context, exporter *admin.Exporter, logs []LogFile) (extended LogFile, index int, err error) {
+	for index, log := range slices.Backward(logs) {
+		page, err := w.fetchPage(ctx, exporter, log.Size)
+		if err != nil || slices.Equal(page.Checkpoint.GetHeadHash(), log.HeadHash[:]) {
+			return log, index, err
+		}
+		extended, err := w.extendFile(log, func(writer *registryexport.Writer) error { return exporter.CopyEntries(ctx, page, writer, func() {}) })
+		if !errors.Is(err, admin.ErrLogChanged) {
+			return extended, index, err
+		}
+	}
+	return LogFile{}, -1, nil
+}
+
+// extendFile durably replaces what follows the entries of log with those of writeEntries, or with none if that fails.
+func (w *Writer) extendFile(log LogFile, writeEntries func(*registryexport.Writer) error) (LogFile, error) {
+	prefix := log.getPrefix(w.directory)
+	file, err := fileowner.OpenFile(prefix.Path, os.O_WRONLY, 0o600)
+	if err != nil {
+		return log, err
+	}
+	defer file.Close()
+	appendEntries := func(writeEntries func(*registryexport.Writer) error) (LogFile, error) {
+		if _, err := file.Seek(log.ByteCount, io.SeekStart); err != nil {
+			return log, err
+		}
+		writer := registryexport.ResumeWriter(file, prefix.Checkpoint)
+		if err := writeEntries(writer); err != nil {
+			return log, err
+		}
+		return finishFile(log.Name, file, writer)
+	}
+	extended, err := appendEntries(writeEntries)
+	if err != nil {
+		if _, undoErr := appendEntries(func(*registryexport.Writer) error { return nil }); undoErr != nil {
+			return log, undoErr
+		}
+	}
+	return extended, err
+}
+
+// finishFile ends file with the checkpoint of writer, and syncs it.
+func finishFile(name string, file *os.File, writer *registryexport.Writer) (LogFile, error) {
+	byteCount, err := file.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return LogFile{}, err
+	}
+	if err := errors.Join(file.Truncate(byteCount), writer.WriteCheckpoint()); err != nil {
+		return LogFile{}, err
+	}
+	return LogFile{Name: name, ByteCount: byteCount, Size: writer.Checkpoint.Size, HeadHash: writer.Checkpoint.Head}, file.Sync()
+}
+
+// addLog writes the whole log to a new file. It replaces no file, not even one that the manifest does not list.
+func (w *Writer) addLog(ctx context.Context, exporter *admin.Exporter) (LogFile, error) {
+	page, err := w.fetchPage(ctx, exporter, 0)
+	if err != nil {
+		return LogFile{}, err
+	}
+	if w.manifest.Load() == nil {
+		if err := w.loadBookVersion(); err != nil {
+			return LogFile{}, err
+		}
+		if _, err := w.saveAddressBook(ctx, exporter); err != nil {
+			return LogFile{}, err
+		}
+	}
+	name := fmt.Sprintf(logNameFormat, 1)
+	for number := 2; atomicfile.IsPresent(filepath.Join(w.directory, name)); number++ {
+		name = fmt.Sprintf(logNameFormat, number)
+	}
+	file, err := atomicfile.NewPendingFile(filepath.Join(w.directory, name), 0o600)
+	if err != nil {
+		return LogFile{}, err
+	}
+	defer file.Cleanup() //nolint:errcheck // The manifest lists no temporary file.
+	writer, err := registryexport.NewWriter(file, page.Genesis)
+	if err != nil {
+		return LogFile{}, err
+	}
+	if err := exporter.CopyEntries(ctx, page, writer, func() {}); err != nil {
+		return LogFile{}, err
+	}
+	added, err := finishFile(name, file.File, writer)
+	if err != nil {
+		return LogFile{}, err
+	}
+	return added, errors.Join(file.CloseAtomicallyReplace(), atomicfile.SyncDirectory(w.directory))
+}
