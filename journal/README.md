@@ -49,6 +49,7 @@ Bugs:
 - [A deleted or lagging marker was not repaired](bugs/marker-is-not-repaired.md)
 - [A marker that could not be renamed forced a restore](bugs/marker-outlives-its-stop.md)
 - [A group started as a new mesh on three newly installed witnesses](bugs/new-witnesses-start-empty-group.md)
+- [A rolled-back registry group confirmed another group's first start](bugs/rolled-back-registry-confirms-first-start.md)
 - [Old votes cause a false rollback alarm (open)](bugs/old-votes-cause-false-alarm.md)
 - [Outdated replies set a usable disk aside](bugs/outdated-replies-set-disk-aside.md)
 - [An anchor that was overwritten in place stayed old](bugs/overwritten-anchor.md)
@@ -357,6 +358,7 @@ Decisions:
 - [Registry log, barrier and gossip](decisions/registry-log.md)
 - [A registry that does not grow with its history](decisions/registry-snapshots.md)
 - [Revoking a signer or an ancestor](decisions/signer-revocation.md)
+- [Auditing revocations and combined faults](decisions/audit-of-combined-faults.md)
 
 Bugs:
 
@@ -551,6 +553,11 @@ Decisions:
 - [A commit thread outside Go's scheduler](decisions/commit-thread.md)
 - [An interval between reads](decisions/read-interval.md)
 - [A full disk could neither be pruned nor started on](decisions/full-disk-reserve.md)
+- [Large stores, measured](decisions/large-store-measurements.md)
+- [A salvage of the damaged files only](decisions/local-repair.md)
+- [Scans for marks that follow their selection](decisions/mark-scans.md)
+- [A partitioned index](decisions/partitioned-index.md)
+- [A prune whose cost follows the pruned data](decisions/proportional-pruning.md)
 - [Storage commit path](decisions/storage-commit.md)
 - [Storage index](decisions/storage-index.md)
 - [Withholding the log tail of an earlier release](decisions/withheld-log-tail.md)

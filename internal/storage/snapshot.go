@@ -28,7 +28,7 @@ func VerifySnapshot(directory string, visit func(key Key, value []byte) error) e
 	}
 	defer locked.releaseLock() //nolint:errcheck // Nothing was written.
 	thresholds := drawLimits()
-	thresholds.maxVerifiedSize = 0
+	thresholds.maxVerifiedSize, locked.pool.capacity = 0, thresholds.maxOpenFileCount
 	state := recovery{directory: locked, limits: thresholds, manifest: &manifest{}, journals: &journalSet{}}
 	defer func() { state.manifest.closeFiles() }()
 	if state.files, err = locked.listFiles(); err != nil {
