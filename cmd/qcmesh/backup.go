@@ -74,7 +74,7 @@ func (g *globalOptions) followMesh(ctx context.Context, writer *backup.Writer, o
 		_, err = fmt.Println(progress.CurrentAt.Format(time.RFC3339), describeBackup(progress))
 		return err
 	})
-	if errors.Is(err, context.Canceled) && ctx.Err() != nil {
+	if errors.Is(err, context.Canceled) {
 		return nil // A signal is the normal way to stop.
 	}
 	return err

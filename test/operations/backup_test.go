@@ -246,6 +246,7 @@ func TestBackupSurvivesATornAppendAndReportsDamage(t *testing.T) {
 func TestImportAsksBeforeItTrustsAReplacedAuthorityKey(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 6)
+	keyCopy := copyAdminDirectory(t, mesh)
 	mesh.RegisterCommittee("eur")
 	mesh.RunCommand(exitSuccess, "authority", "rotate", "--recovery-key", meshdirectory.GetInitialRecoveryKeyPath(mesh.Directory))
 	directory, journal := createBackup(t, mesh), filepath.Join(meshdirectory.GetAdminDirectory(mesh.Directory), "journal")
@@ -254,6 +255,17 @@ func TestImportAsksBeforeItTrustsAReplacedAuthorityKey(t *testing.T) {
 	mesh.RunCommand(exitError, "backup", "import", directory).RequireText("--confirm-replaced-key")
 	meshtest.RequireEqual(t, "the journal exists", atomicfile.IsPresent(journal), false)
 	mesh.RunCommand(exitSuccess, "backup", "import", directory, "--confirm-replaced-key").RequireText("Added 2 updates")
+
+	// A copy from before the rotation follows the manual: it takes the backup's address book, and rotates again.
+	runOnCopy := func(expectedStatus int, arguments ...string) meshtest.Output {
+		return meshtest.RunCommand(t, expectedStatus, append(arguments, "--directory", keyCopy)...)
+	}
+	runOnCopy(exitError, "backup", "import", directory).RequireText("it has authority generation 0")
+	bookPath := filepath.Join(meshdirectory.GetAdminDirectory(keyCopy), config.AddressBookFile)
+	meshtest.RequireNoError(t, os.WriteFile(bookPath, []byte(readText(t, filepath.Join(directory, config.AddressBookFile))), 0o600))
+	runOnCopy(exitSuccess, "authority", "rotate", "--recovery-key", meshdirectory.GetInitialRecoveryKeyPath(mesh.Directory))
+	runOnCopy(exitSuccess, "backup", "import", directory).RequireText("Added 0 updates")
+	runOnCopy(exitSuccess, "restore", "--all")
 }
 
 func TestVerifyChecksSnapshotsOfDataDirectories(t *testing.T) {

@@ -77,7 +77,7 @@ func (a *Admin) planSuccessors(view *RegistryView, epochs []*registry.Epoch) (_ 
 	return successors, nil
 }
 
-// readEndedEpochs returns the epochs that an update of the journal seals or prunes entirely, other than a restore's update.
+// readEndedEpochs returns the epochs that an update of the journal seals or prunes entirely for the authority.
 func (a *Admin) readEndedEpochs() (map[EpochName]bool, error) {
 	paths, err := a.listJournalPaths(journalSuffix)
 	if err != nil {
@@ -89,10 +89,13 @@ func (a *Admin) readEndedEpochs() (map[EpochName]bool, error) {
 		if err != nil {
 			return nil, err
 		}
-		if slices.ContainsFunc(update.Committees, func(committee registry.Committee) bool { return committee.Restored }) {
-			continue // The journal also has the original of a replay.
+		// A restore seals a reused epoch by registering it again. See registry.State.BuildReuseSeal.
+		isReused := map[EpochName]bool{}
+		for _, committee := range update.Committees {
+			isReused[EpochName{committee.Name, committee.Epoch}] = committee.Restored
 		}
-		for _, rounds := range slices.Concat(update.Seals, update.Prunes) {
+		seals := slices.DeleteFunc(update.Seals, func(seal registry.Range) bool { return isReused[EpochName{seal.Committee, seal.Epoch}] })
+		for _, rounds := range slices.Concat(seals, update.Prunes) {
 			if rounds.ThroughRound == registry.AllRounds {
 				isEnded[EpochName{rounds.Committee, rounds.Epoch}] = true
 			}

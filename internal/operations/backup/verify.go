@@ -122,9 +122,10 @@ func (r *Report) addBackup(b *Backup) {
 			ProofCount: len(state.ListEvidence()), RevocationCount: len(state.Revocations()),
 		}
 		for _, event := range history.Events {
-			if event.Kind == registryexport.EventRevocation {
+			switch event.Kind {
+			case registryexport.EventRevocation:
 				summary.RevocationCount++
-			} else if event.Kind == registryexport.EventForgedUpdate {
+			case registryexport.EventForgedUpdate:
 				r.addProblem("%s: entry %d: %s", summary.Name, event.RegistrySize-1, event.Message)
 			}
 		}
