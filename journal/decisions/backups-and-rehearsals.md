@@ -56,7 +56,7 @@ One run each, on four cores of a shared machine, with the nodes on the same core
 | `rehearse` | 3.3 s | 15 s |
 | `restore --all` on empty disks | | 20 s, and 26 lines |
 
-On six nodes, `--follow` reported a revocation as saved a median of 0.14 s after an owner had written the last entry of that change, and at most 0.20 s after, in 15 trials.
+On six nodes, `--follow` reported a revocation as saved a median of 0.14 s after the first of three owners had its entry in `received-updates/`, and at most 0.20 s after, in 15 trials.
 With two owners paused it was 0.07 s and 0.18 s, in 10 trials. Idle, it took 3.6% of a core.
 
 The first run of the disaster crashed every node: a node calls its own `GetAddressBook` with a nil request, and the new `min_version` dereferenced it.

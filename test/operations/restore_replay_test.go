@@ -130,7 +130,8 @@ func TestRestoreShowsItsEffectFirst(t *testing.T) {
 	output := mesh.RunCommand(exitSuccess, "restore", "--all", "--json")
 	output.RequireText("seal 2 epochs")
 	output.DecodeJSON(&actual)
-	planned.UnusedEpoch = actual.UnusedEpoch // It follows from the time of the restore.
+	planned.UnusedEpoch, planned.ResultFile = actual.UnusedEpoch, actual.ResultFile // They follow from the time of the restore.
+	planned.SuccessorFile, planned.SuccessorCount = getSuccessorPath(mesh), 2       // A dry run writes no file.
 	meshtest.RequireEqual(t, "result", actual, planned)
 	requireSealedUntilNextEpoch(t, mesh, committee, 1, 0)
 }
