@@ -338,3 +338,19 @@ func TestRehearsalHasTheRegistryAndIsAnotherMesh(t *testing.T) {
 	meshtest.RequireNoError(t, meshdirectory.ReplaceDirectory(config.GetDataDirectory(directory, 0), config.GetDataDirectory(output, 0)))
 	meshtest.RunCommand(t, exitNegative, "backup", "verify", directory).RequireText("another mesh")
 }
+
+func TestImportedBackupOutlastsARollbackOfMachinesAndAdminDirectory(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 10)
+	committee := mesh.RegisterCommittee("eur")
+	rollBack, keyCopy := mesh.BackUpMachines(mesh.ListOwners(0, 1)...), copyAdminDirectory(t, mesh)
+	quarantineSharedMembers(t, mesh, committee, 1)
+	lost := mesh.RegisterCommittee("usd")
+	directory := createBackup(t, mesh)
+	rollBack()
+	meshtest.RequireNoError(t, meshdirectory.ReplaceDirectory(meshdirectory.GetAdminDirectory(mesh.Directory), meshdirectory.GetAdminDirectory(keyCopy)))
+	waitForAnswers(t, mesh)
+	mesh.RunCommand(exitSuccess, "backup", "import", directory).RequireText("Added 1 updates and 3 proofs")
+	mesh.RunCommand(exitSuccess, "restore", "--all").RequireText("quarantine 3 signers", "usd epoch 1 is sealed")
+	mesh.RequireReason(meshtest.SignFirst(lost, 1), certificate.ReasonSealed)
+}
