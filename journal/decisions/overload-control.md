@@ -78,6 +78,10 @@ Goodput was far below the model's. Counters in a second series showed 50,000 rep
 the first vote, when the second highest load is still zero, so it stayed at 100 ms. That is fixed. The same series had fewer holds with a bound of 1.4 times the equal share, and the first gap and the gain were raised with it.
 Batches of 24 certificates instead of 64 took the light clients' p99 in the later seconds from about 130 to 65 ms, but made the first seconds worse, and were not kept.
 
+The corrected build was measured only on a shared machine with a load average of 60 to 75, with two vCPUs for the owners and two for a generator that lagged by up to 0.8 s, so these runs prove little.
+At a capacity of 5,633/s its burst had 80% and 54%, and a run of the earlier build between them 15%. In the first run, the light clients' p99 was 1.4 s, and 105 to 133 ms from the fourth second. In the second it was the timeout.
+Its storm was not measured.
+
 ## Open
 
 - **The start of a burst.** Until a client has sent a few requests, nothing tells it from a light one, and reading one request from each of 2,000 sockets takes hundreds of milliseconds. The light clients' p99 in that second is 0.5 s or more.
