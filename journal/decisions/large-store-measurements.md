@@ -1,6 +1,6 @@
 # Large stores, measured
 
-Each figure is one run, on four virtual AMD EPYC CPUs with AVX-512 IFMA, at the lowest priority. Other work kept the machine's load at 20 to 150, and its disk busy.
+Each figure is one run, on four virtual AMD EPYC CPUs with AVX-512 IFMA, at the lowest priority. Other work kept the machine's load at 20 to 340, and its disk busy.
 Withheld CPU time was not recorded. So the counts of reads and bytes are reliable, the times are rough, and the p99 ratios show little.
 
 ## A group of six
@@ -65,5 +65,5 @@ Nothing was measured above 50 million decisions, or with segments of 512 MiB.
 | Index memory | 52 MiB | Those rows, and 16 bytes per 8,192 keys |
 | Retention's check; exposure | As above, and one read per selected record | They follow the epochs and the selection. |
 | A damaged sector | 2 s more than a start | One run of 750 MB and two segments, at 1 GB/s |
-| A damaged run | 20 to 45 s | 16 GiB, at 0.4 to 0.9 GB/s |
+| A damaged run | 40 s | 16 GiB, at the measured 0.45 GB/s |
 | Conversion | 3 to 17 hours | The six nodes converted 340 MB/s together, and 57 MB/s each, on four CPUs. |
