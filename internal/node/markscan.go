@@ -85,8 +85,7 @@ func (m *markScan) readPage(start markCursor, limit int) (*qcmeshv1.ScanMarksRes
 	if start.Position > m.end.Position {
 		start.ScanCursor = storage.ScanCursor{Position: m.end.Position}
 	}
-	// Selection.MinTime would omit unverified records, because it ignores Times.LatestUse.
-	selection, isListing := storage.Selection{HasSpace: m.selectsEpoch}, isSummary && start.listing.isActive
+	selection, isListing := storage.Selection{HasSpace: m.selectsEpoch, MinTime: m.getMinUnixMilli()}, isSummary && start.listing.isActive
 	if undatedIDs := start.listing.undatedIDs; isListing && len(undatedIDs) == 0 {
 		return m.listEpochs(summarizer, start)
 	} else if isListing {

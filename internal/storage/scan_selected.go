@@ -10,7 +10,7 @@ import (
 // Selection selects the records of a scan.
 type Selection struct {
 	HasSpace func(space uint32) bool
-	// The scan may omit the records whose Times.Latest is below MinTime.
+	// The scan may omit the records whose Times are all below MinTime.
 	MinTime uint64
 }
 
@@ -71,7 +71,7 @@ func (r *run) selectRanks(selection Selection, pruned KeySet) (ranges []rankRang
 	}
 	count := 0
 	for index := range r.spaces {
-		if row := &r.spaces[index]; row.times.Latest < selection.MinTime || !selection.HasSpace(row.space) || row.isPruned(pruned) {
+		if row := &r.spaces[index]; max(row.times.Latest, row.times.LatestUse) < selection.MinTime || !selection.HasSpace(row.space) || row.isPruned(pruned) {
 			continue
 		}
 		first, end := r.spaces.getRanks(index)
