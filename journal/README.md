@@ -13,6 +13,7 @@ Decisions:
 - [The commit journal is the anchor](decisions/journal-is-the-anchor.md)
 - [The time and client of a mark](decisions/mark-audit-fields.md)
 - [Recovery, copying and witnesses](decisions/recovery.md)
+- [Voting before the copy ends](decisions/early-votes.md)
 - [Detecting wrong disks and rollbacks](decisions/rollback-detection.md)
 - [Stray copies and backups that a restore abandoned](decisions/stray-copies.md)
 - [Rollbacks that the mesh does not notice](decisions/undetectable-rollbacks.md)
