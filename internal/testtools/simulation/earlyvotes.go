@@ -11,14 +11,14 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-// RunSlowCopySchedule is RunSchedule with copies of logs that last as long as the faults, like those of a large store.
+// RunSlowCopySchedule is RunSchedule or RunPrecheckSchedule with copies of logs that last as long as the faults, like those of a large store.
 func RunSlowCopySchedule(seed uint64, replicas int, trace io.Writer) Outcome {
 	random := rand.New(rand.NewPCG(^seed, seed))
 	config := drawMeshConfig(random, replicas)
 	m := newMesh(config, random, trace)
 	m.hasSlowCopies = true
 	m.logf("%+v", config)
-	err := catchViolation(m.runSchedule)
+	err := catchViolation(drawElement(random, m.runSchedule, m.runSchedule, m.runSchedule, m.runPrecheckSchedule))
 	return Outcome{Err: err, Coverage: m.coverage, EventCount: m.eventCount}
 }
 

@@ -40,30 +40,32 @@ func (c *call) isFalseAcceptance() bool {
 func RunPrecheckSchedule(seed uint64, replicas int, trace io.Writer) Outcome {
 	random := rand.New(rand.NewPCG(^seed, seed))
 	m := newMesh(drawMeshConfig(random, replicas), random, trace)
-	m.restores.combinesFaults = m.drawBool(0.5)
-	err := catchViolation(func() {
-		w := &workload{mesh: m, requiredKinds: []func(*workload){
-			(*workload).submitForgery, (*workload).submitForgery, (*workload).raceWithForgery, (*workload).submitPrechecked, (*workload).dateEpochs,
-		}}
-		m.addServices()
-		for _, s := range m.clients {
-			s.precheckedMesh = drawElement(m.random, "", meshName, meshName, meshName)
-		}
-		for range 2 {
-			forger := m.addForger()
-			forger.asksForReceipts, forger.isDeclined = len(m.forgers) == 2 && m.drawBool(0.3), m.drawBool(0.3)
-		}
-		m.isOperatorEager = m.drawBool(0.7)
-		m.waitUntilSettled()
-		m.applyUpdate(w.addCommittee().update)
-		w.dateEpochs()
-		m.waitUntilSettled()
-		w.runFaults()
-		if !m.bound.isExceeded && m.drawBool(0.2) {
-			w.runRestoreAndFaults()
-		}
-	})
+	err := catchViolation(m.runPrecheckSchedule)
 	return Outcome{Err: err, Coverage: m.coverage, EventCount: m.eventCount}
+}
+
+func (m *mesh) runPrecheckSchedule() {
+	m.restores.combinesFaults = m.drawBool(0.5)
+	w := &workload{mesh: m, requiredKinds: []func(*workload){
+		(*workload).submitForgery, (*workload).submitForgery, (*workload).raceWithForgery, (*workload).submitPrechecked, (*workload).dateEpochs,
+	}}
+	m.addServices()
+	for _, s := range m.clients {
+		s.precheckedMesh = drawElement(m.random, "", meshName, meshName, meshName)
+	}
+	for range 2 {
+		forger := m.addForger()
+		forger.asksForReceipts, forger.isDeclined = len(m.forgers) == 2 && m.drawBool(0.3), m.drawBool(0.3)
+	}
+	m.isOperatorEager = m.drawBool(0.7)
+	m.waitUntilSettled()
+	m.applyUpdate(w.addCommittee().update)
+	w.dateEpochs()
+	m.waitUntilSettled()
+	w.runFaults()
+	if !m.bound.isExceeded && m.drawBool(0.2) {
+		w.runRestoreAndFaults()
+	}
 }
 
 func (m *mesh) addPrecheckingService() *service {
