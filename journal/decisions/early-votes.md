@@ -42,8 +42,8 @@ The group model has separate steps for a fence and for the read of the key, and 
 
 Five weakened rules each have a counterexample: one peer suffices, a read precedes its fence, a restarted peer answers, a half-filled disk is trusted, and a disk stores which keys it has.
 
-The simulator's durability check now counts an early voter for each key that it would serve. A new kind of schedule stops the copies of logs during the faults. Of 1,500, 1,047 had an
-early vote of a new process, and 478 a fault at an early voter. All 19 mutants are detected. Four survived their first scenarios. One of those shows a second defense:
+The simulator's durability check now counts an early voter for each key that it would serve. A new kind of schedule stops the copies of logs during the faults. 4,000 passed in groups of five and 4,000 in groups of six; 70% had an
+early vote of a new process, and 31% a fault at an early voter. All 19 mutants are detected. Four survived their first scenarios. One of those shows a second defense:
 a disk that was never active counts only in a first start, so that scenario needs an old backup.
 
 No mutant covers the early release of the anchor, the wait for statements without a record, the omission of disputed marks, or the stops for unchecked entries and for a report of the node's own incarnation.
