@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -55,8 +56,10 @@ func (s *datedStore) reopen() {
 func (s *datedStore) putKey(key Key, length int) {
 	s.putCount++
 	s.versions[key] = append(s.versions[key], s.putCount)
-	if s.Put(key, s.putCount, setLength(littleEndian.AppendUint64(nil, s.putCount), length)); s.putCount%50 == 0 {
-		require.NoError(s.t, s.commitAndWait())
+	if end := s.Put(key, s.putCount, setLength(littleEndian.AppendUint64(nil, s.putCount), length)); s.putCount%50 == 0 {
+		// Without these waits, the sizes of the segments and runs would depend on the scheduler.
+		require.NoError(s.t, errors.Join(s.commitAndWait(), s.writeThrough(end), s.writer.runTask(s.writer.waitForCheckpoint)))
+		require.NoError(s.t, s.waitUntil(func() bool { return s.recent.flushed >= s.flushTarget }))
 	}
 }
 
@@ -253,7 +256,7 @@ func TestSummariesAndScansReadOnlyTheSelectedSpaces(t *testing.T) {
 // The merge adds a selected entry at a rank that the cursor has passed.
 func TestScanContinuesAfterItsRunIsReplaced(t *testing.T) {
 	thresholds := partitionLimits
-	thresholds.minFlushEntryCount, thresholds.maxFlushEntryCount = 4096, 4096
+	thresholds.minFlushEntryCount, thresholds.maxFlushEntryCount = 8192, 8192
 	store := newDatedStore(t, thresholds)
 	for round := range uint64(1000) {
 		store.putKey(Key{Space: 2, Round: round}, 8)
