@@ -68,3 +68,65 @@ A liar could name another mesh with the same signers, so the request carries the
 
 **Disk space.** An owner checks a random 1 in 64 of the requests that it could skip, and all requests of an identity that has sent an invalid signature as prechecked, until it restarts.
 An identity thus stores 64 forged records per owner and start on average, and over 1,500 with a probability below 10^-10. A sampled certificate is still stored as unverified, so that all owners have one fingerprint.
+
+## Tests
+
+The simulator has a kind of schedule with prechecking clients and forgers, whose checker also requires that no verified record and no read has a forged statement. 15,000 such schedules passed, of which 5,782 had a
+majority endorse a forgery. 19 mutants each remove one rule above, and each is detected. Three were not at first: their scenarios showed only a lack of progress or a panic, so two scenarios and one mutant were rewritten.
+With prechecks forced on, the client's, the gateway's, the verdicts' and the operations' tests and two `chaos` runs of 108,000 requests passed. `chaos` has no forger.
+
+## Results
+
+`bench/cmd/prechecks`: one group of six, the default mix on 2,200 signers so that the owners have all key tables, three alternating rounds of 3 or 4 s. CPU is in µs per certificate, for all verifiers plus the load generator with its clients.
+"Tables" is a client with the node's assembly and key tables (`bench/rejected/precheck-with-key-tables.patch`).
+
+**An EPYC without IFMA, two CPUs per node, 200 clients, 3,000/s.** Two meshes ran at once; these are the first one's figures. The host withheld 110 to 218 CPU seconds in each round of about 33 s, so the latencies say little.
+
+| | Owners check | Client checks | Tables |
+|---|---|---|---|
+| CPU | 1,164 + 373; 1,096 + 352; 1,054 + 359 | 811 + 646; 694 + 654; 703 + 660 | 735 + 487; 720 + 430; 774 + 442 |
+| p99 ms | 84, 32, 5.5 | 113, 29, 52 | 7.8, 40, 59 |
+| `acceptances` of 15,000 records, s | 2.3, 1.3, 1.3 | 5.3, 5.4, 4.9 | |
+| Two nodes killed for 1 s: CPU, which misses part of theirs | 957 + 366; 923 + 366; 944 + 348 | 696 + 716; 673 + 707; 660 + 687 | |
+| p99 ms | 59, 24, 27 | 6.1, 26, 28 | |
+| 15,000 forgeries a second on new rounds, which lie if clients precheck: verifiers' CPU | 1,807; 2,306; 2,250 | 1,997; 2,361; 2,050 | |
+| p99 ms | 69, 22, 30 | 58, 29, 62 | |
+| Of 60,000 forgeries: endorsed by a majority | 0 | 6, 42, 25 | |
+
+**The same processor, one CPU per node, 20 for 50 clients.** The host withheld 0 to 29 CPU seconds per round of 21 s.
+
+| | Owners check | Client checks |
+|---|---|---|
+| 3,000/s: CPU | 999 + 372; 1,052 + 401; 1,032 + 453 | 771 + 676; 770 + 684; 710 + 815 |
+| p99 ms | 3.8, 3.7, 8.6 | 5.5, 5.8, 11.9 |
+| 12,000/s: CPU | 480 + 271; 489 + 287; 479 + 240 | 334 + 710; 341 + 692; 336 + 693 |
+| p99 ms | 127, 83, 326 | 57, 45, 25 |
+| 50,000/s offered: verdicts a second | 15,956; 16,201; 15,203 | 13,889; 16,865; 23,402 |
+
+**An EPYC with IFMA, everything on four shared CPUs, 50 clients, 3,000/s.** Only CPU time is comparable.
+
+| | Owners check | Client checks | Tables |
+|---|---|---|---|
+| IFMA | 657 + 237; 701 + 248; 642 + 239 | 559 + 451; 558 + 443; 543 + 465 | 605 + 297; 646 + 302; 552 + 296 |
+| `GODEBUG=cpu.avx512f=off` | 867 + 208; 814 + 211; 752 + 211 | 582 + 452; 544 + 436; 543 + 438 | 645 + 322; 626 + 321; 571 + 314 |
+
+One check of nine signatures there takes 161 µs and 44 KB of garbage with curve25519-voi. The assembly takes 68 µs without tables and 19 with them, or 177 and 43 without AVX-512. So six owners with tables cost about as much as one client without.
+
+## Decision
+
+**Owners check by default, and `Config.Precheck` turns the other design on.** At the target's 3,000 a second it saves the verifiers 15 to 20% with IFMA and 23 to 37% without, but the client pays as much or more, and p99 was
+higher in each pair on the quieter machine. A listing or an export then checks each record at every owner that it scans, which returns much of the saving if all history is exported. Under a spray it gained nothing.
+It is the better design for a group whose verifiers are near their CPU limit: at 12,000 a second on one CPU each, its p99 was 2 to 13 times lower.
+
+- **The prototype's doubled saturation was not reproduced.** At three times the capacity, two rounds gained nothing and one gained 54%. The cause was not found. A client checks a certificate before it has room in its window, and leaves checks to the owners when it is behind; either may matter.
+- **Tables in the client gave the lowest total** without IFMA, but the generator's clients share one cache, and the public packages link no assembly. A gateway could use it, since it is not a public package. That is not built.
+- **Not measured:** saturation, a spray and a failure with IFMA; 20,000 signers; a gateway.
+
+Rejected in the design:
+
+- **A tombstone for a forged record.** Erasing one lets an owner copy it again without end, and a tombstone is a further state. Leaving the record in place needs neither.
+- **Keeping the valid statements of a forged record.** It needs a state per signature, and protects nothing.
+- **Storing a sample as verified.** About 9% of all records would differ between owners, and be copied and written twice.
+- **Authenticating every record for retention's ages.** The index could then date no epoch.
+
+An unverified orphan whose epoch ID goes to another epoch counts as forged, so the node then names an honest client as a forger. That costs only its checks and an alert.
