@@ -40,10 +40,27 @@ func sumFileSizes(runs []*run) (size int64) {
 	return size
 }
 
+func countEntries(runs []*run) (count int) {
+	for _, listed := range runs {
+		count += listed.entryCount
+	}
+	return count
+}
+
+// computeMaxMergedSize bounds the size of one run with the entries of runs. It may need wider fields than they do.
+func computeMaxMergedSize(runs []*run) int64 {
+	size := computeSectionsSize(countEntries(runs), widestLeafFormat)
+	for _, listed := range runs {
+		_, footerSize := listed.locateFooter()
+		size += footerSize
+	}
+	return int64(size)
+}
+
 // selectRunsThatFit returns the longest suffix of runs for whose copy the volume has room. Lookups need no
 // merge, and one that filled the volume would stop the store, at every start again.
 func (s *Store) selectRunsThatFit(runs []*run) []*run {
-	for len(runs) > 0 && !s.hasFreeSpace(sumFileSizes(runs)) {
+	for len(runs) > 0 && !s.hasFreeSpace(computeMaxMergedSize(runs)) {
 		runs = runs[1:]
 	}
 	return runs

@@ -13,19 +13,46 @@ import (
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
-// makeRunsLegacy gives the runs of a closed store the footers of format 4.
+// encodeLegacyRun returns the file of source in format 4.
+func encodeLegacyRun(t *testing.T, source *run) (data []byte) {
+	var entries []runEntry
+	require.NoError(t, mergeRuns([]*run{source}, segmentList{{}}, func(next *runEntry) error {
+		entries = append(entries, *next)
+		return nil
+	}))
+	var footer []byte
+	for index := range source.sections {
+		layout, fence := source.getLayout(index), []byte(nil)
+		for leafEntries := range slices.Chunk(entries[index*sectionEntryCount:][:layout.entryCount], leafEntryCount) {
+			start := len(data)
+			for _, next := range leafEntries {
+				data = appendFields(littleEndian.AppendUint32(appendKey(data, next.getKey()), next.valueLength), next.fingerprint, uint64(next.position))
+			}
+			data, fence = sealBlock(data, start, source.salt, 0), appendKey(fence, leafEntries[0].getKey())
+		}
+		data, footer = sealBlock(append(data, fence...), len(data), source.salt, 0), append(footer, fence[:keySize]...)
+		filters := make([]byte, layout.end-layout.filterOffset)
+		require.NoError(t, source.readBytes(readBlocking, filters, layout.filterOffset))
+		for block := range slices.Chunk(filters, filterBlockSize) {
+			data = sealBlock(append(data, block[:filterSize]...), len(data), source.salt, 0)
+		}
+	}
+	for row := range slices.Chunk(appendSpaceTable(nil, source.spaces), spaceRowSize) {
+		footer = append(footer, row[:legacySpaceRowSize]...)
+	}
+	return sealBlock(append(data, footer...), len(data), source.salt, 0)
+}
+
+// makeRunsLegacy gives the runs of a closed store the layout of format 4.
 func makeRunsLegacy(t *testing.T, fileSystem *memoryFS) {
 	loaded, err := decodeManifest(fileSystem.getFile(manifestName))
 	require.NoError(t, err)
 	for _, listed := range loaded.runs {
-		offset, _ := listed.locateFooter()
-		data, rowsOffset := fileSystem.getFile(listed.getName()), offset+listed.getSectionCount()*keySize
-		legacy := slices.Clone(data[:rowsOffset])
-		for row := range slices.Chunk(data[rowsOffset:len(data)-checksumSize], spaceRowSize) {
-			legacy = append(legacy, row[:legacySpaceRowSize]...)
-		}
-		fileSystem.setFile(listed.getName(), sealBlock(legacy, offset, listed.salt, 0))
+		listed.file = openMemoryFile(t, fileSystem.getFile(listed.getName()))
+		require.NoError(t, listed.loadFooter())
+		fileSystem.setFile(listed.getName(), encodeLegacyRun(t, listed))
 		listed.isLegacy, listed.start, listed.end, listed.logSize = true, 0, loaded.checkpoint, 0
+		listed.footerOffset = computeSectionsSize(listed.entryCount, legacyLeafFormat)
 	}
 	fileSystem.setFile(manifestName, encodeManifest(loaded))
 }

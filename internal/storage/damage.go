@@ -75,7 +75,7 @@ func (l *damageLocator) isCorruptRun(listed *run) bool {
 		return false
 	}
 	defer file.Close()
-	return errors.Is(verifyRun(&run{runInfo: listed.runInfo, file: file}, new(pacing.Pacer)), ErrCorrupt)
+	return errors.Is(verifyRun(listed.runInfo, file, new(pacing.Pacer)), ErrCorrupt)
 }
 
 // compareSegments adds the lost records that have headers, and returns the other missing ranges in ascending order.

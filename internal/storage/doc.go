@@ -66,15 +66,20 @@
 // A run is a sequence of sections of 8,192 entries (the last may have fewer) and a footer:
 //
 //	section       leaf blocks | fence block | filter blocks
-//	leaf block    up to 64 of: space (4) | round (8) | value length (4) | fingerprint (8) | position (8)
+//	leaf block    lowest space (4) | lowest round (8) | lowest length (4) | lowest position (8) |
+//	              up to 64 of: space | round | length | position | fingerprint (8)
 //	fence block   the first key (12) of each leaf block
 //	filter block  a 480-bit Bloom filter; one block per 40 entries, selected by the key's hash
-//	footer block  the first key (12) of each section | a row per space
+//	footer block  for each section, its first key (12) and the widths of its leaves' fields (4) | a row per space
 //	row           space (4) | lowest round (8) | highest round (8) | bitmap of the 64 highest rounds (8) |
 //	              entries through this space (8) | earliest time (8) | latest time (8) | latest use (8)
 //
-// The value length has 2^24 added if the run omits an earlier record of the key. A legacy run never has that,
-// and its rows end after the bitmap.
+// The entries of a leaf are a string of bits, least significant first. Their first four fields are differences from the lowest
+// values. The length is twice that of the value, plus 1 if the run omits an earlier record of the key.
+//
+// A legacy run has no widths, its rows end after the bitmap, and its leaf blocks have only:
+//
+//	up to 64 of: space (4) | round (8) | value length (4) | fingerprint (8) | position (8)
 //
 // ID-HASH.filter has 205 filter blocks for every 8,192 of a group's keys, and then one block with the first key (12)
 // of each such section. ID is the store ID. HASH identifies the runs, and is the salt. That of the last block is its complement.
@@ -88,7 +93,7 @@
 //	"qcmeshkv" | version | store ID | log end | log hash | journal salt |
 //	origin | index checkpoint | prune pending |
 //	list of segments (base | end | salt | list of holes (start | end)) |
-//	list of runs (salt | entry count | space count | is legacy | start | end | size of that log when it was written) |
+//	list of runs (salt | entry count | space count | is legacy | start | end | size of that log when it was written | footer offset) |
 //	list of pruned ranges (first space + 2^32 * number of further spaces | round) |
 //	optional fork point (end of the segments' files | manifest)
 //

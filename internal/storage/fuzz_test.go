@@ -63,14 +63,26 @@ func FuzzSegmentReader(f *testing.F) {
 
 // The input becomes the payload of every block of a run, with or without valid checksums.
 func FuzzRun(f *testing.F) {
-	f.Add([]byte{0xFF}, uint16(1), true)
-	f.Add([]byte{0xFF, 0xFE, 0xFF, 0xFF, 0x7F}, uint16(sectionEntryCount+70), true)
-	f.Add([]byte{1, 2, 3}, uint16(200), false)
-	f.Fuzz(func(t *testing.T, pattern []byte, count uint16, isSealed bool) {
+	f.Add([]byte{0xFF}, uint16(1), uint32(0), true)
+	f.Add([]byte{0xFF, 0xFE, 0xFF, 0xFF, 0x7F}, uint16(sectionEntryCount+70), uint32(0x40194020), true)
+	f.Add([]byte{1, 2, 3}, uint16(200), uint32(0x01020304), false)
+	f.Add([]byte{1, 2, 3}, uint16(201), uint32(0x23070B01), true)
+	f.Fuzz(func(t *testing.T, pattern []byte, count uint16, widths uint32, isSealed bool) {
 		source := &run{runInfo: runInfo{entryCount: int(count)%(2*sectionEntryCount) + 1, spaceCount: int(count)%3 + 1, isLegacy: count%2 == 0}}
+		format := legacyLeafFormat
+		for field := 0; !source.isLegacy && field < packedFieldCount; field++ {
+			format[field] = uint8(widths>>(8*field)) % (widestLeafFormat[field] + 1)
+		}
+		for index := range source.getSectionCount() {
+			source.sections = append(source.sections, section{format: format, offset: source.footerOffset})
+			source.footerOffset = source.getLayout(index).end
+		}
 		data := make([]byte, source.getFileSize())
 		for offset := 0; len(pattern) > 0 && offset < len(data); {
 			offset += copy(data[offset:], pattern)
+		}
+		for index := 0; !source.isLegacy && index < len(source.sections); index++ {
+			copy(data[source.footerOffset+index*(keySize+packedFieldCount)+keySize:], format[:])
 		}
 		if isSealed {
 			sealRunBlocks(source, data)
@@ -95,8 +107,8 @@ func sealRunBlocks(target *run, data []byte) {
 	}
 	for section := range target.getSectionCount() {
 		layout := target.getLayout(section)
-		sealRange(layout.start, layout.fenceOffset, leafBlockSize)
-		sealRange(layout.fenceOffset, layout.filterOffset, leafBlockSize)
+		sealRange(layout.start, layout.fenceOffset, layout.leafSize)
+		sealRange(layout.fenceOffset, layout.filterOffset, maxLeafBlockSize)
 		sealRange(layout.filterOffset, layout.end, filterBlockSize)
 	}
 	offset, size := target.locateFooter()

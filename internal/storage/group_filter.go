@@ -153,7 +153,7 @@ func (w *groupFilterWriter) finishSection() error {
 	}
 	clear(w.section[:])
 	// A log commit can queue behind unsynced bytes, so they are kept as few as those of a run.
-	if len(w.buffer) < sectionEntryCount*entrySize {
+	if len(w.buffer) < sectionLeafCount*maxLeafBlockSize/2 {
 		return nil
 	}
 	return w.writeBuffer()
@@ -266,7 +266,7 @@ func (s *Store) updateGroupFilters() error {
 	}
 	s.groupFilters.discardUnused(s.directory, current.runs)
 	due := slices.IndexFunc(groups, runGroup.needsFilter)
-	if due < 0 || !s.hasFreeSpace(sumFileSizes(groups[due])/entrySize*2) {
+	if due < 0 || !s.hasFreeSpace(2*int64(countEntries(groups[due]))) {
 		return nil
 	}
 	// The new file may have the name of the group's previous filter.

@@ -199,7 +199,7 @@ func encodeManifest(m *manifest) []byte {
 	data = appendFields(data, uint64(len(m.runs)))
 	for _, listed := range m.runs {
 		data = appendFields(data, listed.salt, uint64(listed.entryCount), uint64(listed.spaceCount))
-		data = appendFields(data, encodeFlag(listed.isLegacy), uint64(listed.start), uint64(listed.end), uint64(listed.logSize))
+		data = appendFields(data, encodeFlag(listed.isLegacy), uint64(listed.start), uint64(listed.end), uint64(listed.logSize), uint64(listed.footerOffset))
 	}
 	data = appendFields(data, uint64(len(m.pruned)))
 	for _, pruned := range m.pruned {
@@ -265,13 +265,14 @@ func (d *fieldDecoder) readRunInfo(owner *manifest) runInfo {
 		spaceCount: int(d.readField("run space count", 1, maxRunEntryCount)),
 	}
 	if owner.version <= unpartitionedFormatVersion {
-		info.isLegacy, info.end = true, owner.checkpoint
+		info.isLegacy, info.end, info.footerOffset = true, owner.checkpoint, computeSectionsSize(max(info.entryCount, 1), legacyLeafFormat)
 		return info
 	}
 	info.isLegacy = d.readField("run is legacy", 0, 1) == 1
 	info.start = d.readPosition("run start", 0, owner.checkpoint)
 	info.end = d.readPosition("run end", info.start, owner.checkpoint)
 	info.logSize = d.readPosition("run log size", 0, info.end-info.start)
+	info.footerOffset = int(d.readPosition("run footer offset", 0, maxPosition))
 	return info
 }
 

@@ -48,7 +48,7 @@ func TestDeadBytesAreBoundedBesideLongLivedKeys(t *testing.T) {
 			store.waitForPrune(pruned)
 		}
 	}
-	liveSize := uint64(3*keyCount*9/10+dayCount*keyCount/10) * (700 + headerSize + entrySize)
+	liveSize := uint64(3*keyCount*9/10+dayCount*keyCount/10) * (700 + headerSize + 18)
 	if size := store.GetStats().DiskBytes; size > liveSize*3/2 {
 		t.Errorf("the store has %d bytes for %d live ones, expected at most half as many more", size, liveSize)
 	}

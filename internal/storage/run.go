@@ -8,25 +8,21 @@ import (
 
 const (
 	runNameFormat     = "%016x.run"
-	entrySize         = 32
-	leafEntryCount    = 64
-	leafBlockSize     = leafEntryCount*entrySize + checksumSize
-	sectionEntryCount = 128 * leafEntryCount
+	sectionLeafCount  = 128
+	sectionEntryCount = sectionLeafCount * leafEntryCount
 	filterEntryCount  = 40
 	filterSize        = 60
 	filterBlockSize   = filterSize + checksumSize
 	filterProbeCount  = 6
-	// predecessorFlag is runEntry.hasPredecessor, in the field of the value length.
-	predecessorFlag = MaxValueSize + 1
 )
 
 // run is an immutable index file with the latest entry of each key in a range of the log, sorted by key.
 // Only its footer is in memory. An entry counts only while the log has its record.
 type run struct {
 	runInfo
-	file        File
-	sectionKeys []Key
-	spaces      spaceTable
+	file     File
+	sections []section
+	spaces   spaceTable
 
 	// groupFilter, if set, has all keys of the run.
 	groupFilter atomic.Pointer[groupFilter]
@@ -36,9 +32,10 @@ type run struct {
 
 // runInfo is the manifest's description of a run.
 type runInfo struct {
-	salt       uint64
-	entryCount int
-	spaceCount int
+	salt         uint64
+	entryCount   int
+	spaceCount   int
+	footerOffset int
 	// isLegacy marks a run of format 4 or earlier, which serves only lookups. The range of each legacy
 	// run is that of all of them together.
 	isLegacy   bool
@@ -55,35 +52,57 @@ type runEntry struct {
 }
 
 // blockBuffer has room for any read of a search.
-type blockBuffer [guessedLeafCount * leafBlockSize]byte
+type blockBuffer [guessedLeafCount * maxLeafBlockSize]byte
+
+// section describes sectionEntryCount entries of a run. Its first key is flattened to fit 24 bytes.
+type section struct {
+	firstRound uint64
+	firstSpace uint32
+	format     leafFormat
+	offset     int
+}
+
+func (s *section) getFirstKey() Key { return Key{Space: s.firstSpace, Round: s.firstRound} }
 
 // sectionLayout gives the file offsets of a section's blocks.
 type sectionLayout struct {
+	format                                leafFormat
+	leafSize                              int // Of each leaf block but the last.
 	entryCount, leafCount, filterCount    int
 	start, fenceOffset, filterOffset, end int
 }
 
 func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
 
-func computeLayout(start, entryCount int) sectionLayout {
+func computeLayout(start, entryCount int, format leafFormat) sectionLayout {
 	layout := sectionLayout{
+		format:      format,
+		leafSize:    format.getBlockSize(leafEntryCount),
 		start:       start,
 		entryCount:  entryCount,
 		leafCount:   divideRoundingUp(entryCount, leafEntryCount),
 		filterCount: divideRoundingUp(entryCount, filterEntryCount),
 	}
-	layout.fenceOffset = start + entryCount*entrySize + layout.leafCount*checksumSize
+	layout.fenceOffset = start + (layout.leafCount-1)*layout.leafSize + format.getBlockSize(layout.countLeafEntries(layout.leafCount-1))
 	layout.filterOffset = layout.fenceOffset + layout.leafCount*keySize + checksumSize
 	layout.end = layout.filterOffset + layout.filterCount*filterBlockSize
 	return layout
 }
 
-var fullSectionSize = computeLayout(0, sectionEntryCount).end
+// computeSectionsSize returns the size of the sections of a run with entryCount entries, if all have format.
+func computeSectionsSize(entryCount int, format leafFormat) int {
+	fullCount := (entryCount - 1) / sectionEntryCount
+	return computeLayout(fullCount*computeLayout(0, sectionEntryCount, format).end, entryCount-fullCount*sectionEntryCount, format).end
+}
+
+func (l *sectionLayout) countLeafEntries(index int) int {
+	return min(leafEntryCount, l.entryCount-index*leafEntryCount)
+}
 
 // locateLeaves returns the file range of up to count leaf blocks, from the one with index first.
 func (l *sectionLayout) locateLeaves(first, count int) (offset, size int) {
-	offset = l.start + first*leafBlockSize
-	return offset, min(count*leafBlockSize, l.fenceOffset-offset)
+	offset = l.start + first*l.leafSize
+	return offset, min(count*l.leafSize, l.fenceOffset-offset)
 }
 
 // filter is one block of a section's Bloom filter.
@@ -118,21 +137,6 @@ func (f *filter) mayContain(hash uint64) bool {
 	return true
 }
 
-func appendEntry(buffer []byte, source *runEntry) []byte {
-	length := source.valueLength
-	if source.hasPredecessor {
-		length |= predecessorFlag
-	}
-	buffer = littleEndian.AppendUint32(appendKey(buffer, source.getKey()), length)
-	return littleEndian.AppendUint64(littleEndian.AppendUint64(buffer, source.fingerprint), uint64(source.position))
-}
-
-func decodeEntry(data []byte) runEntry {
-	length := littleEndian.Uint32(data[keySize:])
-	decoded := newEntry(decodeKey(data), littleEndian.Uint64(data[16:]), Position(littleEndian.Uint64(data[24:])), length&MaxValueSize)
-	return runEntry{decoded, length&predecessorFlag != 0}
-}
-
 // isPartition reports whether the run is too large to be merged with younger ones.
 func (r *run) isPartition(thresholds *limits) bool {
 	return r.isLegacy || r.end-r.start >= thresholds.partitionSize
@@ -144,13 +148,16 @@ func (r *run) overlaps(start, end Position) bool { return r.start < end && start
 func (r *run) getName() string      { return fmt.Sprintf(runNameFormat, r.salt) }
 func (r *run) getSectionCount() int { return divideRoundingUp(r.entryCount, sectionEntryCount) }
 
-func (r *run) getLayout(section int) sectionLayout {
-	return computeLayout(section*fullSectionSize, min(sectionEntryCount, r.entryCount-section*sectionEntryCount))
+func (r *run) getLayout(index int) sectionLayout {
+	return computeLayout(r.sections[index].offset, min(sectionEntryCount, r.entryCount-index*sectionEntryCount), r.sections[index].format)
 }
 
 func (r *run) locateFooter() (offset, size int) {
-	count := r.getSectionCount()
-	return r.getLayout(count - 1).end, count*keySize + r.spaceCount*getSpaceRowSize(r.isLegacy) + checksumSize
+	sectionSize := keySize + packedFieldCount
+	if r.isLegacy {
+		sectionSize = keySize
+	}
+	return r.footerOffset, r.getSectionCount()*sectionSize + r.spaceCount*getSpaceRowSize(r.isLegacy) + checksumSize
 }
 
 func (r *run) getFileSize() int64 {
@@ -185,15 +192,32 @@ func (r *run) readBlock(mode readMode, block []byte, offset int) ([]byte, error)
 	return r.getPayload(block, offset)
 }
 
+// verifyLeaf returns the leaf with index in a section. blocks starts with it.
+func (r *run) verifyLeaf(layout *sectionLayout, index int, blocks []byte) (leaf, error) {
+	offset, size := layout.locateLeaves(index, 1)
+	payload, err := r.getPayload(blocks[:size], offset)
+	return leaf{payload, layout.format, layout.countLeafEntries(index)}, err
+}
+
 func (r *run) loadFooter() error {
 	offset, size := r.locateFooter()
 	data, err := r.readBlock(readBlocking, make([]byte, size), offset)
 	if err != nil {
 		return err
 	}
-	r.sectionKeys = make([]Key, r.getSectionCount())
-	for i := range r.sectionKeys {
-		r.sectionKeys[i], data = decodeKey(data), data[keySize:]
+	r.sections = make([]section, r.getSectionCount())
+	end, isValid := 0, true
+	for i := range r.sections {
+		first, format := decodeKey(data), legacyLeafFormat
+		if data = data[keySize:]; !r.isLegacy {
+			format, data = leafFormat(data), data[packedFieldCount:]
+			isValid = isValid && format.isValid()
+		}
+		r.sections[i] = section{first.Round, first.Space, format, end}
+		end = r.getLayout(i).end
+	}
+	if !isValid || end != offset {
+		return attributeDamage(r.getName(), newCorruptionError("the footer of %s has an invalid leaf format, or sections of %d bytes, expected %d", r.getName(), end, offset))
 	}
 	r.spaces = decodeSpaceTable(data, r.isLegacy)
 	return nil

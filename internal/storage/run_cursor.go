@@ -3,7 +3,7 @@ package storage
 import "container/heap"
 
 // cursorLeafCount is the number of leaf blocks that a cursor reads from a run at once.
-const cursorLeafCount = 32
+const cursorLeafCount = 64
 
 // runCursor iterates over the entries of a run whose records the log has.
 type runCursor struct {
@@ -12,7 +12,7 @@ type runCursor struct {
 	ranks   rankRange // The entries after current.
 	age     int       // 0 for the newest input of a merge.
 	current runEntry
-	leaf    []byte // Verified entries after current.
+	leaf    leaf   // That of current.
 	blocks  []byte // Unverified leaf blocks after leaf.
 	buffer  []byte
 }
@@ -30,12 +30,13 @@ func (l segmentList) narrowToRun(source *run) segmentList {
 // advance moves current to the next entry, and reports whether there is one.
 func (c *runCursor) advance() (bool, error) {
 	for c.ranks.first < c.ranks.end {
-		if len(c.leaf) == 0 {
+		index := c.ranks.first % leafEntryCount
+		if index == 0 || c.leaf.data == nil {
 			if err := c.loadLeaf(); err != nil {
 				return false, err
 			}
 		}
-		c.current, c.leaf = decodeEntry(c.leaf), c.leaf[entrySize:]
+		c.current = c.leaf.getEntry(index)
 		if c.ranks.first++; c.log.hasRecord(c.current.position) {
 			return true, nil
 		}
@@ -43,23 +44,19 @@ func (c *runCursor) advance() (bool, error) {
 	return false, nil
 }
 
-func (c *runCursor) loadLeaf() error {
+func (c *runCursor) loadLeaf() (err error) {
 	first := c.ranks.first
-	layout := c.run.getLayout(first / sectionEntryCount)
-	leafCount := min(cursorLeafCount, divideRoundingUp(c.ranks.end, leafEntryCount)-first/leafEntryCount)
-	offset, size := layout.locateLeaves(first%sectionEntryCount/leafEntryCount, leafCount)
+	layout, index := c.run.getLayout(first/sectionEntryCount), first%sectionEntryCount/leafEntryCount
 	if len(c.blocks) == 0 {
+		offset, size := layout.locateLeaves(index, min(cursorLeafCount, divideRoundingUp(c.ranks.end, leafEntryCount)-first/leafEntryCount))
 		c.buffer = resizeBuffer(c.buffer, size)
 		if err := c.run.readBytes(readBlocking, c.buffer, offset); err != nil {
 			return err
 		}
 		c.blocks = c.buffer
 	}
-	size = min(size, leafBlockSize)
-	leaf, err := c.run.getPayload(c.blocks[:size], offset)
-	if err == nil {
-		c.leaf, c.blocks = leaf[first%leafEntryCount*entrySize:], c.blocks[size:]
-	}
+	c.leaf, err = c.run.verifyLeaf(&layout, index, c.blocks)
+	c.blocks = c.blocks[min(layout.leafSize, len(c.blocks)):]
 	return err
 }
 

@@ -21,7 +21,7 @@ func findFloor(count int, key Key, getKey func(int) Key) int {
 }
 
 func (r *run) findSection(key Key) int {
-	return findFloor(len(r.sectionKeys), key, func(i int) Key { return r.sectionKeys[i] })
+	return findFloor(len(r.sections), key, func(i int) Key { return r.sections[i].getFirstKey() })
 }
 
 // findEntry usually reads one block for an absent key, and three for a present one.
@@ -37,55 +37,52 @@ func (r *run) findEntry(key Key, mode readMode, buffer *blockBuffer) (result ent
 
 // findFloorEntry returns the last entry whose key is at most key, or else the first, and the number of entries before it.
 func (r *run) findFloorEntry(key Key, mode readMode, buffer *blockBuffer) (result entry, rank int, err error) {
-	section := r.findSection(key)
-	layout := r.getLayout(section)
+	sectionIndex := r.findSection(key)
+	layout := r.getLayout(sectionIndex)
 	data, err := r.readBlock(mode, buffer[:layout.filterOffset-layout.fenceOffset], layout.fenceOffset)
 	if err != nil {
 		return entry{}, 0, err
 	}
-	leaf := findFloor(layout.leafCount, key, func(i int) Key { return decodeKey(data[i*keySize:]) })
-	offset, size := layout.locateLeaves(leaf, 1)
-	data, err = r.readBlock(mode, buffer[:size], offset)
+	leafIndex := findFloor(layout.leafCount, key, func(i int) Key { return decodeKey(data[i*keySize:]) })
+	offset, size := layout.locateLeaves(leafIndex, 1)
+	if err := r.readBytes(mode, buffer[:size], offset); err != nil {
+		return entry{}, 0, err
+	}
+	found, err := r.verifyLeaf(&layout, leafIndex, buffer[:])
 	if err != nil {
 		return entry{}, 0, err
 	}
-	result, index := searchLeaf(data, key)
-	return result, section*sectionEntryCount + leaf*leafEntryCount + index, nil
+	result, index := found.findFloorEntry(key)
+	return result, sectionIndex*sectionEntryCount + leafIndex*leafEntryCount + index, nil
 }
 
 // guessEntry looks for key, which the run must cover, with one read around the rank that evenly spaced rounds would give it.
 // A key that it does not find may still be present.
 func (r *run) guessEntry(key Key, mode readMode, buffer *blockBuffer) (result entry, found bool, err error) {
-	rowIndex, section := r.spaces.findRow(key.Space), r.findSection(key)
+	rowIndex, sectionIndex := r.spaces.findRow(key.Space), r.findSection(key)
 	lowRank, endRank := r.spaces.getRanks(rowIndex)
 	lowRound, highRound := r.spaces[rowIndex].lowest, r.spaces[rowIndex].highest
-	if first := r.sectionKeys[section]; first.Space == key.Space {
-		lowRank, lowRound = section*sectionEntryCount, first.Round
+	if first := &r.sections[sectionIndex]; first.firstSpace == key.Space {
+		lowRank, lowRound = sectionIndex*sectionEntryCount, first.firstRound
 	}
-	if next := section + 1; next < len(r.sectionKeys) && r.sectionKeys[next].Space == key.Space {
-		endRank, highRound = next*sectionEntryCount, r.sectionKeys[next].Round
+	if next := sectionIndex + 1; next < len(r.sections) && r.sections[next].firstSpace == key.Space {
+		endRank, highRound = next*sectionEntryCount, r.sections[next].firstRound
 	}
 	if r.isLegacy || (highRound-lowRound)/maxGuessedSpacing >= uint64(endRank-lowRank) {
 		return entry{}, false, nil
 	}
 	rank := lowRank + int((key.Round-lowRound)*uint64(endRank-lowRank)/(highRound-lowRound+1))
 	firstLeaf := max(lowRank, rank-(guessedLeafCount-1)*leafEntryCount/2) / leafEntryCount
-	layout := r.getLayout(section)
-	offset, size := layout.locateLeaves(firstLeaf%(sectionEntryCount/leafEntryCount), min(guessedLeafCount, divideRoundingUp(endRank, leafEntryCount)-firstLeaf))
-	data := buffer[:size]
-	if err := r.readBytes(mode, data, offset); err != nil {
+	layout, leafCount := r.getLayout(sectionIndex), min(guessedLeafCount, divideRoundingUp(endRank, leafEntryCount)-firstLeaf)
+	offset, size := layout.locateLeaves(firstLeaf%sectionLeafCount, leafCount)
+	if err := r.readBytes(mode, buffer[:size], offset); err != nil {
 		return entry{}, false, err
 	}
-	start := leafBlockSize * findFloor(divideRoundingUp(size, leafBlockSize), key, func(i int) Key { return decodeKey(data[i*leafBlockSize:]) })
-	if data, err = r.getPayload(data[start:min(start+leafBlockSize, size)], offset+start); err != nil {
+	index := findFloor(leafCount, key, func(i int) Key { return (&leaf{data: buffer[i*layout.leafSize:], format: layout.format}).getKey(0) })
+	guessed, err := r.verifyLeaf(&layout, firstLeaf%sectionLeafCount+index, buffer[index*layout.leafSize:])
+	if err != nil {
 		return entry{}, false, err
 	}
-	result, _ = searchLeaf(data, key)
+	result, _ = guessed.findFloorEntry(key)
 	return result, result.getKey() == key, nil
-}
-
-// searchLeaf returns the last entry of a leaf whose key is at most key, or else the first, and its index.
-func searchLeaf(payload []byte, key Key) (result entry, index int) {
-	index = findFloor(len(payload)/entrySize, key, func(i int) Key { return decodeKey(payload[i*entrySize:]) })
-	return decodeEntry(payload[index*entrySize:]).entry, index
 }

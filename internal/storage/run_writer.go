@@ -57,15 +57,19 @@ func (w *runWriter) addEntry(added *runEntry) error {
 }
 
 func (w *runWriter) writeSection() error {
-	w.extendFooter()
-	if err := w.writeBytes(w.encodeSection()); err != nil {
+	var format leafFormat
+	for entries := range slices.Chunk(w.entries, leafEntryCount) {
+		format = format.widenFor(entries)
+	}
+	w.extendFooter(format)
+	if err := w.writeBytes(w.encodeSection(format)); err != nil {
 		return err
 	}
 	w.entries = w.entries[:0]
 	return nil
 }
 
-func (w *runWriter) extendFooter() {
+func (w *runWriter) extendFooter(format leafFormat) {
 	spaces := w.run.spaces
 	for i := range w.entries {
 		next := &w.entries[i]
@@ -76,23 +80,19 @@ func (w *runWriter) extendFooter() {
 		last.frontier, last.endRank = last.join(newFrontier(next.round)), w.run.entryCount+i+1
 	}
 	w.run.spaces, w.run.spaceCount = spaces, len(spaces)
-	w.run.sectionKeys = append(w.run.sectionKeys, w.entries[0].getKey())
+	w.run.sections = append(w.run.sections, section{w.entries[0].round, w.entries[0].space, format, int(w.offset)})
 	w.run.entryCount += len(w.entries)
 }
 
-func (w *runWriter) encodeSection() []byte {
-	layout, salt := computeLayout(0, len(w.entries)), w.run.salt
+func (w *runWriter) encodeSection(format leafFormat) []byte {
+	layout, salt := computeLayout(0, len(w.entries), format), w.run.salt
 	w.buffer = resizeBuffer(w.buffer, layout.end)
 	data := w.buffer[:0]
-	for leaf := range slices.Chunk(w.entries, leafEntryCount) {
-		start := len(data)
-		for i := range leaf {
-			data = appendEntry(data, &leaf[i])
-		}
-		data = sealBlock(data, start, salt, w.offset)
+	for entries := range slices.Chunk(w.entries, leafEntryCount) {
+		data = sealBlock(format.appendLeaf(data, entries), len(data), salt, w.offset)
 	}
-	for leaf := range slices.Chunk(w.entries, leafEntryCount) {
-		data = appendKey(data, leaf[0].getKey())
+	for entries := range slices.Chunk(w.entries, leafEntryCount) {
+		data = appendKey(data, entries[0].getKey())
 	}
 	data = sealBlock(data, layout.fenceOffset, salt, w.offset)
 
@@ -121,11 +121,12 @@ func (w *runWriter) finishRun() error {
 		}
 	}
 	footer := w.buffer[:0]
-	for _, key := range w.run.sectionKeys {
-		footer = appendKey(footer, key)
+	for _, written := range w.run.sections {
+		footer = append(appendKey(footer, written.getFirstKey()), written.format[:]...)
 	}
 	footer = appendSpaceTable(footer, w.run.spaces)
-	w.run.spaces, w.run.sectionKeys = slices.Clone(w.run.spaces), slices.Clone(w.run.sectionKeys) // without spare capacity
+	w.run.footerOffset = int(w.offset)
+	w.run.spaces, w.run.sections = slices.Clone(w.run.spaces), slices.Clone(w.run.sections) // without spare capacity
 	if err := w.writeBytes(sealBlock(footer, 0, w.run.salt, w.offset)); err != nil {
 		return err
 	}

@@ -47,7 +47,7 @@ func VerifySnapshot(directory string, visit func(key Key, value []byte) error) e
 		}
 	}
 	for _, listed := range state.manifest.runs {
-		if err := verifyRun(listed, new(pacing.Pacer)); err != nil {
+		if err := verifyRun(listed.runInfo, listed.file, new(pacing.Pacer)); err != nil {
 			return fmt.Errorf("%s: %w", listed.getName(), err)
 		}
 	}

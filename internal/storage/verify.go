@@ -24,7 +24,7 @@ func (r *recovery) verifyFiles() error {
 		}
 	}
 	for _, listed := range r.manifest.runs {
-		if err := verifyRun(listed, new(pacing.Pacer)); err != nil {
+		if err := verifyRun(listed.runInfo, listed.file, new(pacing.Pacer)); err != nil {
 			return err
 		}
 	}
@@ -80,7 +80,7 @@ func (s *Store) scrubFile(current *manifest, name string) error {
 	}
 	for _, listed := range current.runs {
 		if listed.getName() == name {
-			return verifyRun(&run{runInfo: listed.runInfo, file: file}, s.options.Pacing.StartJob())
+			return verifyRun(listed.runInfo, file, s.options.Pacing.StartJob())
 		}
 	}
 	return nil
@@ -89,19 +89,21 @@ func (s *Store) scrubFile(current *manifest, name string) error {
 // throttledFile limits sequential reads to scrubBytesPerSecond, so that commits do not queue behind a burst of them.
 type throttledFile struct {
 	File
-	store *Store
-	name  string
-	start time.Time
+	store    *Store
+	name     string
+	start    time.Time
+	readSize int
 }
 
 func (f *throttledFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	if err := f.store.sleepUntil(f.start.Add(time.Duration(float64(offset) / scrubBytesPerSecond * float64(time.Second)))); err != nil {
+	if err := f.store.sleepUntil(f.start.Add(time.Duration(float64(f.readSize) / scrubBytesPerSecond * float64(time.Second)))); err != nil {
 		return 0, err
 	}
 	// A descriptor keeps the space of a file that pruning has deleted.
 	if err := f.store.directory.checkFile(f.File, f.name, 0); err != nil {
 		return 0, err
 	}
+	f.readSize += len(buffer)
 	return f.File.ReadAt(buffer, offset)
 }
 
@@ -126,15 +128,14 @@ func verifySegment(listed segment, job *pacing.Pacer) error {
 	})
 }
 
-func verifyRun(listed *run, job *pacing.Pacer) error {
-	for section := range listed.getSectionCount() {
+// verifyRun reads all of the run's file, and uses nothing that the run has in memory.
+func verifyRun(info runInfo, file File, job *pacing.Pacer) error {
+	reopened := &run{runInfo: info, file: file}
+	err := reopened.loadFooter()
+	for index := 0; err == nil && index < len(reopened.sections); index++ {
 		job.PauseIfDue()
-		if err := listed.verifySection(listed.getLayout(section)); err != nil {
-			return err
-		}
+		err = reopened.verifySection(reopened.getLayout(index))
 	}
-	offset, size := listed.locateFooter()
-	_, err := listed.readBlock(readBlocking, make([]byte, size), offset)
 	return err
 }
 
@@ -144,7 +145,7 @@ func (r *run) verifySection(layout sectionLayout) error {
 	for offset := layout.start; err == nil && offset < layout.end; {
 		size := filterBlockSize
 		if offset < layout.fenceOffset {
-			size = min(leafBlockSize, layout.fenceOffset-offset)
+			size = min(layout.leafSize, layout.fenceOffset-offset)
 		} else if offset == layout.fenceOffset {
 			size = layout.filterOffset - offset
 		}

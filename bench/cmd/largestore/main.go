@@ -58,6 +58,7 @@ func main() {
 	root.Flags().StringVar(&o.executable, "qcmesh", "", "path of the qcmesh binary; the default builds this checkout's")
 	root.Flags().IntVar(&o.replicaCount, "replicas", 6, "group size")
 	root.Flags().StringSliceVar(&o.stepNames, "steps", defaultSteps, "steps to run; exposure, acceptances and check must precede prune, and prune must precede export")
+	root.AddCommand(newAccountCommand())
 	harness.ExecuteCommand(root)
 }
 

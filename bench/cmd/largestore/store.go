@@ -144,7 +144,7 @@ func (h *history) auditStore(node *config.Node, sampleCount int, extra ...decisi
 	}
 	for _, d := range extra {
 		expected := h.buildRecord(d, time.Now(), &node.FingerprintKey)
-		var stored record.Record
+		var stored record.Stored
 		value, err := store.Get(expected.key)
 		if err = errors.Join(err, codec.Decode(value, &stored)); err != nil || stored.ComputeFingerprint(&node.FingerprintKey) != expected.fingerprint {
 			return errors.Join(fmt.Errorf("%s has record %x for %s, expected %x", node.ID, value, d.getKey(), expected.value), err, store.Close())

@@ -213,6 +213,11 @@ func (c *Coder) TrailingBool(value *bool) {
 func Slice[T any](c *Coder, values *[]T, codeElement func(*T, *Coder)) {
 	count := len(*values)
 	Uint(c, &count)
+	Elements(c, values, count, codeElement)
+}
+
+// Elements is Slice for a count that follows from earlier fields.
+func Elements[T any](c *Coder, values *[]T, count int, codeElement func(*T, *Coder)) {
 	if !c.decoding {
 		for index := range *values {
 			codeElement(&(*values)[index], c)

@@ -7,16 +7,8 @@
 //
 // A conflict is final, so a record's size is bounded whatever is submitted.
 // Statements are grouped by digest, because nearly every record has one digest.
-// The encoding has the statement sets, and then the marks:
 //
-//	count | { 32-byte digest | member bitmask | 64 bytes per member }
-//	count | { 32-byte digest | member bitmask | Unix milliseconds | client }
-//
-// Void marks follow the others, and have bit 32 of the bitmask set. A mark with several signer sets is
-// followed by one element for each, with the same digest. The time of a re-check is one more element
-// after the marks, with the last mark's digest and no members. If bit 33 is set, a reported time and client end the element.
-//
-// A store may also have a record whose statements only a client has checked (stored.go).
+// A store may also have a record whose statements only a client has checked (stored.go). encoding.go has the byte layouts.
 package record
 
 import (
@@ -80,20 +72,6 @@ type Record struct {
 	SignerSets map[certificate.Digest][]bitset.Set
 	// RecheckUnixMilli is the time of the latest recorded endorsement of an existing mark, or 0.
 	RecheckUnixMilli uint64
-}
-
-// Code implements codec.Value.
-func (r *Record) Code(c *codec.Coder) {
-	codec.Slice(c, &r.Sets, (*StatementSet).Code)
-	switch {
-	case c.IsDecoding():
-		codec.Slice(c, &r.Marks, (*Mark).Code)
-		r.separateElements()
-	case r.RecheckUnixMilli == 0 && len(r.VoidMarks) == 0 && len(r.SignerSets) == 0:
-		codec.Slice(c, &r.Marks, (*Mark).Code)
-	default:
-		codec.Slice(c, new(r.listElements()), (*Mark).Code)
-	}
 }
 
 // Reset empties the record and keeps its capacity.

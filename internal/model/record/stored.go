@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
-
-	"github.com/wilhaven/qcmesh/internal/base/codec"
 )
 
 // Stored is the value of a key in a store, and in a copy between stores.
@@ -13,28 +11,9 @@ import (
 // An unverified value has one statement set, which only a client has checked, and its mark. It stands for Record if
 // all of its signatures are valid, and for the empty record otherwise. It may be joined only with the same bytes.
 // Every other use needs Authenticate first. journal/decisions/client-prechecks.md has the safety argument.
-//
-// Its encoding is that of an empty record, followed by Record. Record.Code therefore rejects it.
 type Stored struct {
 	Record       Record
 	IsUnverified bool
-}
-
-// Code implements codec.Value.
-func (s *Stored) Code(c *codec.Coder) {
-	r := &s.Record
-	if c.IsDecoding() {
-		r.Code(c)
-		if s.IsUnverified = c.HasInput() && len(r.Sets)+len(r.Marks)+len(r.VoidMarks) == 0; !s.IsUnverified {
-			return
-		}
-	} else if s.IsUnverified {
-		c.Array([]byte{0, 0})
-	}
-	r.Code(c)
-	if s.IsUnverified && (len(r.Sets) != 1 || len(r.Marks) != 1 || len(r.VoidMarks) != 0 || r.Marks[0].Digest != r.Sets[0].Digest) {
-		c.Fail("an unverified record has %d statement sets, %d marks and %d void marks, expected one set and its mark", len(r.Sets), len(r.Marks), len(r.VoidMarks))
-	}
 }
 
 // Reset empties the value and keeps its capacity.

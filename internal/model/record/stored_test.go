@@ -1,7 +1,6 @@
 package record_test
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"testing"
@@ -27,7 +26,7 @@ func TestVerifiedValueHasTheEncodingAndFingerprintOfItsRecord(t *testing.T) {
 func TestUnverifiedValueDoesNotDecodeAsARecord(t *testing.T) {
 	stored, decoded := buildUnverified(buildSet(1, committee)), new(record.Stored)
 	encoded := codec.Append(nil, stored)
-	require.Equal(t, "encoding", encoded, append([]byte{0, 0}, codec.Append(nil, &stored.Record)...))
+	require.Equal(t, "size", len(encoded), len(codec.Append(nil, &stored.Record)))
 	require.Equal(t, "the record is malformed", errors.Is(codec.Decode(encoded, new(record.Record)), codec.ErrMalformed), true)
 	require.NoError(t, codec.Decode(encoded, decoded))
 	require.Equal(t, "decoded value", decoded, stored)
@@ -51,15 +50,15 @@ func TestUnverifiedValueAdmitsOnlyItsOwnBytes(t *testing.T) {
 func FuzzDecodeStored(f *testing.F) {
 	f.Add(codec.Append(nil, &sample))
 	f.Add(codec.Append(nil, buildUnverified(buildSet(1, committee))))
-	f.Add(append([]byte{0, 0}, codec.Append(nil, &sample)...))
-	f.Add([]byte{0, 0, 0, 0})
+	f.Add(append([]byte{0x81, 1}, codec.Append(nil, &sample)...))
+	f.Add([]byte{0x81, 1, 0, 0})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var stored record.Stored
 		if codec.Decode(data, &stored) != nil || !stored.IsUnverified {
 			return
 		}
 		stored.ComputeFingerprint(&fingerprintKey)
-		require.Equal(t, "the encoding starts with an empty record", bytes.HasPrefix(codec.Append(nil, &stored), []byte{0, 0, 1}), true)
+		require.Equal(t, "the encoding is no record", errors.Is(codec.Decode(codec.Append(nil, &stored), new(record.Record)), codec.ErrMalformed), true)
 		stored.Authenticate(func(*record.StatementSet) bool { return false })
 		require.Equal(t, "a forged value is empty", stored.IsEmpty(), true)
 	})

@@ -10,22 +10,25 @@ import (
 const (
 	// recheckResolution is the precision with which records show an epoch's last use.
 	recheckResolution = time.Second
-	// Beyond maxPreciseRecheckCount epochs in one such interval, times are rounded up to coarseRecheckResolution.
-	maxPreciseRecheckCount  = 64
-	coarseRecheckResolution = time.Hour
+	// Each recorded re-check writes its whole record again. So beyond maxPreciseRecheckCount epochs in one such interval, or
+	// maxHourlyRecheckCount in an hour, times are rounded up to the hour. Beyond as many more, they are rounded up to the day.
+	maxPreciseRecheckCount = 64
+	maxHourlyRecheckCount  = 4096
 )
 
 // recheckRecorder selects the re-checks that retention must know about. Retention needs only
 // each epoch's last use, so at most one re-check per epoch and interval causes a write.
 type recheckRecorder struct {
-	clocks          peerClocks
-	precise, coarse recheckInterval
+	clocks            peerClocks
+	second, hour, day recheckInterval
 }
 
 type recheckInterval struct {
 	end time.Time
 	// isRecorded has the IDs of the epochs with a recorded re-check in the interval.
 	isRecorded map[uint32]bool
+	// preciseCount is the number of re-checks in the interval that were recorded to the second.
+	preciseCount int
 }
 
 // advanceTo rounds now up. That gives most owners the same value, which anti-entropy then need not copy.
@@ -35,6 +38,23 @@ func (i *recheckInterval) advanceTo(now time.Time, resolution time.Duration) {
 	}
 }
 
+// selectInterval returns the shortest interval around now that has the epoch with id, or has room for it.
+func (c *recheckRecorder) selectInterval(id uint32, now time.Time) *recheckInterval {
+	c.second.advanceTo(now, recheckResolution)
+	c.hour.advanceTo(now, time.Hour)
+	c.day.advanceTo(now, 24*time.Hour)
+	switch {
+	case c.second.isRecorded[id]:
+		return &c.second
+	case len(c.second.isRecorded) < maxPreciseRecheckCount && c.hour.preciseCount < maxHourlyRecheckCount:
+		c.hour.preciseCount++
+		return &c.second
+	case c.hour.isRecorded[id] || len(c.hour.isRecorded) < maxHourlyRecheckCount && !c.day.isRecorded[id]:
+		return &c.hour
+	}
+	return &c.day
+}
+
 // recordRecheck reports whether it changed stored, whose mark an owner has endorsed at now.
 // An epoch without a successor counts too, because this owner's log may lack the successor.
 func (c *recheckRecorder) recordRecheck(epoch *registry.Epoch, stored *record.Record, now time.Time) bool {
@@ -42,12 +62,7 @@ func (c *recheckRecorder) recordRecheck(epoch *registry.Epoch, stored *record.Re
 	if uint64(now.UnixMilli()) < stored.GetLatestUnixMilli()+uint64(recheckResolution.Milliseconds()) {
 		return false
 	}
-	interval := &c.precise
-	interval.advanceTo(now, recheckResolution)
-	if len(interval.isRecorded) == maxPreciseRecheckCount && !interval.isRecorded[epoch.ID] {
-		interval = &c.coarse
-		interval.advanceTo(now, coarseRecheckResolution)
-	}
+	interval := c.selectInterval(epoch.ID, now)
 	if interval.isRecorded[epoch.ID] {
 		return false
 	}

@@ -53,6 +53,27 @@ func TestRecheckWritesAreLimitedPerNode(t *testing.T) {
 	require.Equal(t, "write count", writeCount, epochCount+(secondCount-1)*maxPreciseRecheckCount)
 }
 
+func TestRechecksOfManyOldKeysAreRarelyWritten(t *testing.T) {
+	const epochCount, rechecksPerSecond, hourCount = 20_000, 30, 6
+	epoch, writeCount := *buildLogWithTwoEpochs(t).FindEpoch("eur", 1), 0
+	var recorder recheckRecorder
+	lastUses := make([]uint64, epochCount)
+	for index := range hourCount * 3600 * rechecksPerSecond {
+		var stored record.Record
+		now := time.Unix(int64(86400+index/rechecksPerSecond), 0)
+		if epoch.ID = uint32(index % epochCount); recorder.recordRecheck(&epoch, &stored, now) {
+			writeCount++
+		}
+		lastUses[epoch.ID] = max(lastUses[epoch.ID], stored.RecheckUnixMilli)
+		if lead := time.UnixMilli(int64(lastUses[epoch.ID])).Sub(now); lead <= 0 || lead > 24*time.Hour {
+			t.Fatalf("the last use of epoch %d is %v after its re-check, expected up to a day", epoch.ID, lead)
+		}
+	}
+	if limit := epochCount + 2*hourCount*maxHourlyRecheckCount; writeCount > limit {
+		t.Errorf("%d re-checks were written, expected at most %d", writeCount, limit)
+	}
+}
+
 func TestOneWrongClockChangesNoRecheckTime(t *testing.T) {
 	const offset = 20 * 24 * time.Hour
 	log, start := buildLogWithTwoEpochs(t), time.Unix(1e9, 0)
