@@ -26,7 +26,7 @@ func newAcceptancesCommand(global *globalOptions) *cobra.Command {
 		Short: "Print the possibly accepted releases of a period as JSON Lines",
 		Long: "Print the possibly accepted releases of a period as JSON Lines, in no particular order. The lines are those of\n" +
 			"the retention export, but nothing is sealed or pruned. The exit status is 3 if the list is incomplete,\n" +
-			"or 4 if it lacks only entirely pruned epochs.",
+			"or 4 if the period reaches back to releases of entirely pruned epochs, and it lacks no others.",
 		Args: cobra.NoArgs,
 	}
 	addTimeFlag(command, &query.Since, "since", "print the releases from this RFC 3339 `time` on")
@@ -46,6 +46,9 @@ func newAcceptancesCommand(global *globalOptions) *cobra.Command {
 			return err
 		}
 		printCompleteness(os.Stderr, completeness, maxPrintedIncompleteEpochs)
+		if through := completeness.PrunedThrough; len(completeness.IncompleteEpochs) > 0 && !through.Before(query.Since.Truncate(time.Millisecond)) {
+			printProgress("No release from %s on is pruned.", through.Add(time.Millisecond).Format(time.RFC3339Nano))
+		}
 		return &statusError{status: selectIncompleteStatus(completeness)}
 	})
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,8 +10,8 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/base/pacing"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol"
@@ -28,6 +29,8 @@ type markScan struct {
 	now   time.Time
 	markSelector
 	authenticator *scanAuthenticator
+	job           pacing.Pacer
+	values        []byte
 }
 
 func (s *server) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksRequest) (*qcmeshv1.ScanMarksResponse, error) {
@@ -46,27 +49,43 @@ func (s *server) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksReque
 		}
 		v.RunWhenDurable(func() { // Marks from before a seal may not be durable yet.
 			end := wire.Cursor{Boot: v.Recovery.GetStatus().Boot, Position: v.GetDurableEnd()}
-			done(&markScan{v.ID, s.loop.GetStore(), end, v.Replica.GetAgeReferenceTime(), newSelector(v.Registry), nil}, nil)
+			done(&markScan{node: v.ID, store: s.loop.GetStore(), end: end, now: v.Replica.GetAgeReferenceTime(), markSelector: newSelector(v.Registry)}, nil)
 		})
 	})
 	if err != nil {
 		return nil, err
 	}
-	page, job := &qcmeshv1.ScanMarksResponse{NodeId: scan.node.String(), UnixTimeMs: scan.now.UnixMilli()}, s.loop.GetPacing().StartJob()
-	scan.authenticator = s.newScanAuthenticator(ctx, job)
+	scan.job = *s.loop.GetPacing().StartJob()
+	scan.authenticator = s.newScanAuthenticator(ctx, &scan.job)
+	page, err := scan.readSteps(ctx, start)
+	if err == nil && page.NextPageToken == "" && request.IncludePrunedTime {
+		// It follows the reads, so it covers every mark that a prune has hidden from them.
+		var prunedTime uint64
+		prunedTime, err = scan.store.GetPrunedTime()
+		page.PrunedUnixTimeMs = int64(prunedTime)
+	}
+	if err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
+	return page, nil
+}
+
+// readSteps joins the results of readPage to one response.
+func (m *markScan) readSteps(ctx context.Context, start markCursor) (*qcmeshv1.ScanMarksResponse, error) {
+	page := &qcmeshv1.ScanMarksResponse{NodeId: m.node.String(), UnixTimeMs: m.now.UnixMilli()}
 	for deadline := time.Now().Add(markPageDuration); ; {
-		step, err := scan.readPage(start, markStepLength)
+		step, err := m.readPage(start, markStepLength)
 		if err != nil {
-			return nil, connect.NewError(connect.CodeUnavailable, err)
+			return nil, err
 		}
 		page.Marks, page.EpochMarks = append(page.Marks, step.Marks...), append(page.EpochMarks, step.EpochMarks...)
 		page.EpochSummaries = append(page.EpochSummaries, step.EpochSummaries...)
 		page.NextPageToken, page.ResumeToken = step.NextPageToken, step.ResumeToken
-		job.PauseIfDue()
-		// A step that makes no progress has reached scan.end, which only the next page renews.
+		m.job.PauseIfDue()
+		// A step that makes no progress has reached m.end, which only the next page renews.
 		if step.NextPageToken == "" || step.NextPageToken == formatMarkPageToken(start) ||
 			len(page.Marks)+len(page.EpochMarks)+len(page.EpochSummaries) >= maxPageMarks || time.Now().After(deadline) || ctx.Err() != nil {
-			return page, err
+			return page, nil
 		}
 		if start, err = parseMarkPageToken(step.NextPageToken); err != nil {
 			return nil, err
@@ -85,7 +104,7 @@ func (m *markScan) readPage(start markCursor, limit int) (*qcmeshv1.ScanMarksRes
 	if start.Position > m.end.Position {
 		start.ScanCursor = storage.ScanCursor{Position: m.end.Position}
 	}
-	selection, isListing := storage.Selection{HasSpace: m.selectsEpoch, MinTime: m.getMinUnixMilli()}, isSummary && start.listing.isActive
+	selection, isListing := storage.Selection{HasSpace: m.selectsEpoch, Period: m.getPeriod()}, isSummary && start.listing.isActive
 	if undatedIDs := start.listing.undatedIDs; isListing && len(undatedIDs) == 0 {
 		return m.listEpochs(summarizer, start)
 	} else if isListing {
@@ -162,40 +181,61 @@ func (m *markScan) raiseLatestUses(summaries []*qcmeshv1.EpochSummary) error {
 }
 
 // readMarks returns what the selector takes from the records of summaries, without the marks that have since become void.
-func (m *markScan) readMarks(summaries []storage.Summary) (page *qcmeshv1.ScanMarksResponse, err error) {
-	var positions []storage.Position
-	voidMarks := make(map[storage.Key][]record.Mark)
+func (m *markScan) readMarks(summaries []storage.Summary) (*qcmeshv1.ScanMarksResponse, error) {
+	scanned, err := m.readRecordsOfPeriod(summaries)
+	if err != nil {
+		return nil, err
+	}
+	voidMarks := make(map[storage.Key][]record.Mark, len(scanned))
+	for index := range scanned {
+		voidMarks[scanned[index].key] = nil
+	}
 	for _, summary := range summaries {
-		positions = append(positions, summary.Position)
-		if voidMarks[summary.Key] == nil {
+		if marks, isScanned := voidMarks[summary.Key]; isScanned && marks == nil {
 			if voidMarks[summary.Key], err = m.readLaterVoidMarks(summary); err != nil {
 				return nil, err
 			}
+			m.job.RecordStep()
 		}
 	}
-	page = new(qcmeshv1.ScanMarksResponse)
+	page := new(qcmeshv1.ScanMarksResponse)
 	addRecord := func(key storage.Key, stored *record.Record) {
 		stored.Marks = slices.DeleteFunc(stored.Marks, func(mark record.Mark) bool {
 			return slices.ContainsFunc(voidMarks[key], func(void record.Mark) bool { return void.Digest == mark.Digest })
 		})
 		m.addRecord(page, key, stored)
 	}
-	var decodeErr error
-	var unverified []scannedRecord
-	err = m.store.ReadRecords(positions, func(key storage.Key, value []byte) {
-		var stored record.Stored
-		switch decodeErr = errors.Join(decodeErr, codec.Decode(value, &stored)); {
-		case !stored.IsUnverified:
-			addRecord(key, &stored.Record)
-		case stored.Record.GetLatestUnixMilli() >= m.getMinUnixMilli():
-			stored.Record.Sets = stored.Record.CopyStatements(bitset.Every)
-			unverified = append(unverified, scannedRecord{key, stored})
+	unverified := scanned[:0]
+	for _, next := range scanned {
+		if next.stored.IsUnverified {
+			unverified = append(unverified, next)
+		} else {
+			addRecord(next.key, &next.stored.Record)
 		}
-	})
-	if err := errors.Join(err, decodeErr); err != nil {
-		return nil, err
 	}
 	return page, m.authenticator.visitAuthentic(unverified, addRecord)
+}
+
+// readRecordsOfPeriod returns those records of summaries that have a mark in the selector's period. They are valid until the next call.
+func (m *markScan) readRecordsOfPeriod(summaries []storage.Summary) (scanned []scannedRecord, err error) {
+	positions := make([]storage.Position, len(summaries))
+	for index, summary := range summaries {
+		positions[index] = summary.Position
+	}
+	var decodeErr error
+	var stored record.Stored
+	m.values = m.values[:0]
+	err = m.store.ReadRecords(positions, func(key storage.Key, value []byte) {
+		start := len(m.values)
+		m.values = append(m.values, value...)
+		if decodeErr = cmp.Or(decodeErr, codec.Decode(m.values[start:], &stored)); m.getPeriod().Overlaps(host.GetMarkPeriod(&stored.Record)) {
+			scanned, stored = append(scanned, scannedRecord{key, stored}), record.Stored{}
+		} else {
+			m.values = m.values[:start]
+		}
+		m.job.RecordStep()
+	})
+	return scanned, errors.Join(err, decodeErr)
 }
 
 // readLaterVoidMarks returns the void marks in the latest version of a record, unless that is the scanned one.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"math"
 	"sort"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -15,8 +16,8 @@ import (
 // markSelector chooses the marks of a scan. It is used off the event loop.
 type markSelector interface {
 	selectsEpoch(id uint32) bool
-	// getMinUnixMilli returns a time before which no mark is selected.
-	getMinUnixMilli() uint64
+	// getPeriod returns the times outside which no mark is selected.
+	getPeriod() storage.Period
 	// addRecord adds to page what the scan asks for from a record of a selected epoch.
 	addRecord(page *qcmeshv1.ScanMarksResponse, key storage.Key, stored *record.Record)
 }
@@ -46,7 +47,7 @@ type signerSelector struct {
 
 func (s signerSelector) selectsEpoch(id uint32) bool { return s.epochs[id] != nil }
 
-func (signerSelector) getMinUnixMilli() uint64 { return 0 }
+func (signerSelector) getPeriod() storage.Period { return storage.AllTime }
 
 func (s signerSelector) addRecord(page *qcmeshv1.ScanMarksResponse, key storage.Key, stored *record.Record) {
 	for _, mark := range stored.Marks {
@@ -71,11 +72,17 @@ func (s rangeSelector) selectsEpoch(id uint32) bool {
 	return id < s.epochCount && index < len(ranges) && ranges[index].FirstId <= id
 }
 
-func (s rangeSelector) getMinUnixMilli() uint64 { return uint64(max(s.request.MinUnixTimeMs, 0)) }
+func (s rangeSelector) getPeriod() storage.Period {
+	period := storage.Period{First: uint64(max(s.request.MinUnixTimeMs, 1)), Last: math.MaxUint64}
+	if end := s.request.EndUnixTimeMs; end != 0 {
+		period.Last = uint64(max(end, 2) - 1)
+	}
+	return period
+}
 
 func (s rangeSelector) addRecord(page *qcmeshv1.ScanMarksResponse, key storage.Key, stored *record.Record) {
 	for _, mark := range stored.Marks {
-		if int64(mark.UnixMilli) < s.request.MinUnixTimeMs {
+		if int64(mark.UnixMilli) < s.request.MinUnixTimeMs || s.request.EndUnixTimeMs != 0 && int64(mark.UnixMilli) >= s.request.EndUnixTimeMs {
 			continue
 		}
 		selected := &qcmeshv1.EpochMark{
@@ -96,7 +103,7 @@ type summarySelector struct {
 	summaries map[uint32]*qcmeshv1.EpochSummary // by epoch ID
 }
 
-func (summarySelector) getMinUnixMilli() uint64 { return 0 }
+func (summarySelector) getPeriod() storage.Period { return storage.AllTime }
 
 func (s summarySelector) addRecord(page *qcmeshv1.ScanMarksResponse, key storage.Key, stored *record.Record) {
 	for _, mark := range stored.Marks {

@@ -52,7 +52,7 @@ func makeRunsLegacy(t *testing.T, fileSystem *memoryFS) {
 		require.NoError(t, listed.loadFooter())
 		fileSystem.setFile(listed.getName(), encodeLegacyRun(t, listed))
 		listed.isLegacy, listed.start, listed.end, listed.logSize = true, 0, loaded.checkpoint, 0
-		listed.footerOffset = computeSectionsSize(listed.entryCount, legacyLeafFormat)
+		listed.footerOffset, listed.spanCount = computeSectionsSize(listed.entryCount, legacyLeafFormat), 0
 	}
 	fileSystem.setFile(manifestName, encodeManifest(loaded))
 }

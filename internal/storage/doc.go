@@ -70,14 +70,15 @@
 //	              up to 64 of: space | round | length | position | fingerprint (8)
 //	fence block   the first key (12) of each leaf block
 //	filter block  a 480-bit Bloom filter; one block per 40 entries, selected by the key's hash
-//	footer block  for each section, its first key (12) and the widths of its leaves' fields (4) | a row per space
+//	footer block  for each section, its first key (12) and the widths of its leaves' fields (4) | spans | a row per space
+//	span          end (8) | last time of its records' periods (8)
 //	row           space (4) | lowest round (8) | highest round (8) | bitmap of the 64 highest rounds (8) |
-//	              entries through this space (8) | earliest time (8) | latest time (8) | latest use (8)
+//	              entries through this space (8) | earliest time (8) | latest time (8) | latest use (8) | period (16)
 //
 // The entries of a leaf are a string of bits, least significant first. Their first four fields are differences from the lowest
 // values. The length is twice that of the value, plus 1 if the run omits an earlier record of the key.
 //
-// A legacy run has no widths, its rows end after the bitmap, and its leaf blocks have only:
+// A legacy run has no widths and no spans, its rows end after the bitmap, and its leaf blocks have only:
 //
 //	up to 64 of: space (4) | round (8) | value length (4) | fingerprint (8) | position (8)
 //
@@ -91,16 +92,16 @@
 // field and the checksum where they are.
 //
 //	"qcmeshkv" | version | store ID | log end | log hash | journal salt |
-//	origin | index checkpoint | prune pending |
+//	origin | index checkpoint | prune pending | pruned time |
 //	list of segments (base | end | salt | list of holes (start | end)) |
-//	list of runs (salt | entry count | space count | is legacy | start | end | size of that log when it was written | footer offset) |
+//	list of runs (salt | entry count | space count | is legacy | start | end | size of that log when it was written | footer offset | span count) |
 //	list of pruned ranges (first space + 2^32 * number of further spaces | round) |
 //	optional fork point (end of the segments' files | manifest)
 //
 // The fork point is the manifest that an Open found without a journal that continues it. It stays until
 // ReleaseJournal. If that journal returns earlier, Open removes the log after the fork point.
 //
-// Version 4 has only legacy runs, and three fields for each. The compactor converts them: it indexes their
+// Version 4 has no pruned time, only legacy runs, and three fields for each. The compactor converts them: it indexes their
 // part of the log again, one partition at a time, and then deletes them.
 //
 // Version 3 also has the salt and the size (0 after Close) of SALT.journal in place of the log version and the journal salt. That

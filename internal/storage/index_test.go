@@ -21,7 +21,7 @@ func getTestTimes(_ Key, value []byte) Times {
 		return Times{}
 	}
 	time := littleEndian.Uint64(value)
-	return Times{time, time, time + 1}
+	return Times{time, time, time + 1, Period{time, time}}
 }
 
 // datedStore is a store whose values are dated by the number of their Put, which is also their fingerprint.
@@ -134,7 +134,7 @@ func (s *datedStore) startIndexReader(seed uint64) (stop func()) {
 	store, versions, random := s.Store, maps.Clone(s.versions), rand.New(rand.NewPCG(seed, 3))
 	check := func() error {
 		space, minTime := random.Uint32N(40), random.Uint64N(2)*random.Uint64N(uint64(len(versions)+1))
-		found, err := scanSelectedValues(store, Selection{func(candidate uint32) bool { return candidate == space }, minTime}, 1+random.IntN(20))
+		found, err := scanSelectedValues(store, Selection{func(candidate uint32) bool { return candidate == space }, Period{minTime, math.MaxUint64}}, 1+random.IntN(20))
 		if err != nil {
 			return err
 		}
@@ -211,8 +211,8 @@ func TestIndexMatchesModelUnderMergesAndPrunes(t *testing.T) {
 }
 
 func TestTimesJoinIgnoresNoTimesAndKeepsUnknown(t *testing.T) {
-	early, late := Times{1, 2, 9}, Times{3, 4, 5}
-	require.Equal(t, "join", late.Join(Times{}).Join(early), Times{1, 4, 9})
+	early, late := Times{1, 2, 9, Period{1, 6}}, Times{3, 4, 5, Period{2, 7}}
+	require.Equal(t, "join", late.Join(Times{}).Join(early), Times{1, 4, 9, Period{1, 7}})
 	require.Equal(t, "join of no times", Times{}.Join(Times{}), Times{})
 	joined := early.Join(UnknownTimes).Join(late)
 	require.Equal(t, "join is unknown, with the latest use", joined.IsUnknown() && joined.LatestUse == 9, true)
@@ -230,7 +230,7 @@ func TestSummariesAndScansReadOnlyTheSelectedSpaces(t *testing.T) {
 		require.Equal(t, "space count", len(spaces), dayCount*spaceCount-1)
 		for _, actual := range spaces {
 			first, last := store.versions[Key{Space: actual.Space}][0], store.versions[Key{Space: actual.Space, Round: keyCount/spaceCount - 1}][0]
-			require.Equal(t, "summary", actual, SpaceSummary{actual.Space, keyCount/spaceCount - 1, Times{first, last, last + 1}})
+			require.Equal(t, "summary", actual, SpaceSummary{actual.Space, keyCount/spaceCount - 1, Times{first, last, last + 1, Period{first, last}}})
 		}
 	})
 	require.Equal(t, "bytes read for the summaries", size, 0)
@@ -239,8 +239,10 @@ func TestSummariesAndScansReadOnlyTheSelectedSpaces(t *testing.T) {
 		Selection
 		minCount, maxSize int
 	}{
-		"one space":    {Selection{HasSpace: func(space uint32) bool { return space == 123 }}, keyCount / spaceCount, 64 << 10},
-		"the last day": {Selection{func(uint32) bool { return true }, (dayCount-1)*keyCount + 1}, keyCount, int(store.GetEnd() / 2)},
+		"one space":        {Selection{HasSpace: func(space uint32) bool { return space == 123 }}, keyCount / spaceCount, 64 << 10},
+		"the last day":     {Selection{func(uint32) bool { return true }, Period{(dayCount-1)*keyCount + 1, math.MaxUint64}}, keyCount, int(store.GetEnd() / 2)},
+		"the last records": {Selection{func(uint32) bool { return true }, Period{dayCount*keyCount - 9, math.MaxUint64}}, 10, 128 << 10},
+		"an early day":     {Selection{func(uint32) bool { return true }, Period{keyCount + 1, 2 * keyCount}}, keyCount, int(store.GetEnd() / 2)},
 	} {
 		_, size := store.fileSystem.measureReads(func() {
 			found, err := scanSelectedValues(store.Store, scan.Selection, 256)

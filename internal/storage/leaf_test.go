@@ -41,7 +41,7 @@ func TestIndexTakesUnder18BytesPerKeyBesideAnEnormousRound(t *testing.T) {
 		sorter.entries = append(sorter.entries, newEntry(Key{Space: uint32(index % spaceCount), Round: 1<<40 + index/spaceCount}, mixBits(index), Position(1<<42+index*700), uint32(504+index%3*64)))
 	}
 	sorter.entries[0].round = 1 << 63
-	created, err := store.directory.writeRun(runInfo{}, spaceTimes{}, sorter.drainEntries)
+	created, err := store.directory.writeRun(runInfo{}, spaceTimes{}, nil, sorter.drainEntries)
 	require.NoError(t, err)
 	if size := created[0].getFileSize(); size >= 18*keyCount {
 		t.Errorf("the run has %d bytes for %d keys, expected under 18 each", size, keyCount)

@@ -36,7 +36,8 @@ type manifest struct {
 	segments      segmentList // Ascending and never empty. The last one is active.
 	runs          []*run      // Oldest first.
 	pruned        KeySet
-	prunePending  bool // The space of the pruned ranges is not all freed yet.
+	prunedTime    uint64 // See Store.GetPrunedTime.
+	prunePending  bool   // The space of the pruned ranges is not all freed yet.
 	fork          *forkPoint
 
 	// These are not stored.
@@ -189,7 +190,7 @@ func encodeFlag(isSet bool) uint64 {
 func encodeManifest(m *manifest) []byte {
 	data := []byte(manifestMagic)
 	data = appendFields(data, formatVersion, uint64(m.id), uint64(m.logVersion.end), m.logVersion.hash, m.journalSalt)
-	data = appendFields(data, uint64(m.origin), uint64(m.checkpoint), encodeFlag(m.prunePending), uint64(len(m.segments)))
+	data = appendFields(data, uint64(m.origin), uint64(m.checkpoint), encodeFlag(m.prunePending), m.prunedTime, uint64(len(m.segments)))
 	for _, listed := range m.segments {
 		data = appendFields(data, uint64(listed.base), uint64(listed.end), listed.salt, uint64(len(listed.holes)))
 		for _, skipped := range listed.holes {
@@ -199,7 +200,7 @@ func encodeManifest(m *manifest) []byte {
 	data = appendFields(data, uint64(len(m.runs)))
 	for _, listed := range m.runs {
 		data = appendFields(data, listed.salt, uint64(listed.entryCount), uint64(listed.spaceCount))
-		data = appendFields(data, encodeFlag(listed.isLegacy), uint64(listed.start), uint64(listed.end), uint64(listed.logSize), uint64(listed.footerOffset))
+		data = appendFields(data, encodeFlag(listed.isLegacy), uint64(listed.start), uint64(listed.end), uint64(listed.logSize), uint64(listed.footerOffset), uint64(listed.spanCount))
 	}
 	data = appendFields(data, uint64(len(m.pruned)))
 	for _, pruned := range m.pruned {
@@ -273,6 +274,7 @@ func (d *fieldDecoder) readRunInfo(owner *manifest) runInfo {
 	info.end = d.readPosition("run end", info.start, owner.checkpoint)
 	info.logSize = d.readPosition("run log size", 0, info.end-info.start)
 	info.footerOffset = int(d.readPosition("run footer offset", 0, maxPosition))
+	info.spanCount = int(d.readField("run span count", 0, maxRunEntryCount))
 	return info
 }
 
@@ -328,6 +330,9 @@ func decodeManifest(block []byte) (*manifest, error) {
 	result.origin = Origin(decoder.readField("origin", 0, uint64(OriginSalvaged)))
 	result.checkpoint = decoder.readPosition("checkpoint", 0, maxPosition)
 	result.prunePending = decoder.readField("prune pending", 0, 1) == 1
+	if result.version > unpartitionedFormatVersion {
+		result.prunedTime = decoder.readField("pruned time", 0, math.MaxUint64)
+	}
 	var previousEnd Position
 	for range decoder.readCount("segment count", 1) {
 		result.segments = append(result.segments, decoder.readSegment(previousEnd))

@@ -102,7 +102,12 @@ func (s *Store) pruneIfRequested() error {
 		if err := s.rotateAndFlush(); err != nil {
 			return err
 		}
-		if err := s.updateManifest(func(next *manifest) { next.pruned, next.prunePending = pruned, true }); err != nil {
+		flushed := s.manifest.Load()
+		prunedTime, err := s.computePrunedTime(flushed, pruned, flushed.checkpoint)
+		if err != nil {
+			return err
+		}
+		if err := s.updateManifest(func(next *manifest) { next.pruned, next.prunedTime, next.prunePending = pruned, prunedTime, true }); err != nil {
 			return err
 		}
 	}

@@ -23,6 +23,7 @@ type run struct {
 	file     File
 	sections []section
 	spaces   spaceTable
+	timeline timeline
 
 	// groupFilter, if set, has all keys of the run.
 	groupFilter atomic.Pointer[groupFilter]
@@ -35,6 +36,7 @@ type runInfo struct {
 	salt         uint64
 	entryCount   int
 	spaceCount   int
+	spanCount    int
 	footerOffset int
 	// isLegacy marks a run of format 4 or earlier, which serves only lookups. The range of each legacy
 	// run is that of all of them together.
@@ -157,7 +159,7 @@ func (r *run) locateFooter() (offset, size int) {
 	if r.isLegacy {
 		sectionSize = keySize
 	}
-	return r.footerOffset, r.getSectionCount()*sectionSize + r.spaceCount*getSpaceRowSize(r.isLegacy) + checksumSize
+	return r.footerOffset, r.getSectionCount()*sectionSize + r.spanCount*spanSize + r.spaceCount*getSpaceRowSize(r.isLegacy) + checksumSize
 }
 
 func (r *run) getFileSize() int64 {
@@ -219,7 +221,7 @@ func (r *run) loadFooter() error {
 	if !isValid || end != offset {
 		return attributeDamage(r.getName(), newCorruptionError("the footer of %s has an invalid leaf format, or sections of %d bytes, expected %d", r.getName(), end, offset))
 	}
-	r.spaces = decodeSpaceTable(data, r.isLegacy)
+	r.timeline, r.spaces = decodeTimeline(data[:r.spanCount*spanSize]), decodeSpaceTable(data[r.spanCount*spanSize:], r.isLegacy)
 	return nil
 }
 

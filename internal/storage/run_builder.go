@@ -11,9 +11,10 @@ type runBuilder struct {
 	manifest  *manifest
 	getTimes  func(Key, []byte) Times
 	sorter    *entrySorter
-	// start is that of the next run, and times are those of its records.
+	// start is that of the next run, and times and spans are those of its records.
 	start Position
 	times spaceTimes
+	spans timeline
 	runs  []*run
 }
 
@@ -21,16 +22,20 @@ func (b *runBuilder) addRecord(next record) error {
 	if b.times == nil {
 		b.times = spaceTimes{}
 	}
-	b.sorter.entries = append(b.sorter.entries, next.entry)
-	b.times.add(next.space, b.getTimes(next.getKey(), next.value))
+	if len(b.sorter.entries)%spanRecordCount == 0 {
+		b.spans = append(b.spans, span{})
+	}
+	times, last := b.getTimes(next.getKey(), next.value), &b.spans[len(b.spans)-1]
+	b.sorter.entries, *last = append(b.sorter.entries, next.entry), span{next.getEnd(), max(last.last, times.Period.Last)}
+	b.times.add(next.space, times)
 	return nil
 }
 
 // finishRun adds the synced run of the records up to end, unless there are none.
 func (b *runBuilder) finishRun(end Position) error {
 	info := runInfo{start: b.start, end: end, logSize: b.manifest.segments.measureRange(b.start, end)}
-	created, err := b.directory.writeRun(info, b.times, b.sorter.drainEntries)
-	b.runs, b.start, b.times = append(b.runs, created...), end, nil
+	created, err := b.directory.writeRun(info, b.times, b.spans.mergeSpans(info, b.manifest.segments), b.sorter.drainEntries)
+	b.runs, b.start, b.times, b.spans = append(b.runs, created...), end, nil, nil
 	return err
 }
 

@@ -118,12 +118,14 @@ func (d *storeDirectory) writeMergedRun(inputs []*run, log segmentList, start, e
 	if info.logSize == 0 {
 		return nil, nil
 	}
+	var spans timeline
 	for _, input := range inputs {
+		spans = append(spans, input.timeline...)
 		for _, row := range input.spaces {
 			times.add(row.space, row.times)
 		}
 	}
-	return d.writeRun(info, times, func(writer *runWriter) error {
+	return d.writeRun(info, times, spans.mergeSpans(info, log), func(writer *runWriter) error {
 		return mergeRuns(inputs, log, func(next *runEntry) error {
 			if err := step(); err != nil {
 				return err

@@ -18,8 +18,9 @@ type runWriter struct {
 }
 
 // writeRun creates a synced run with the range of info, from the entries that produce adds. The result is empty if there are none.
-func (d *storeDirectory) writeRun(info runInfo, times spaceTimes, produce func(*runWriter) error) ([]*run, error) {
-	created := &run{runInfo: info}
+func (d *storeDirectory) writeRun(info runInfo, times spaceTimes, spans timeline, produce func(*runWriter) error) ([]*run, error) {
+	created := &run{runInfo: info, timeline: spans}
+	created.spanCount = len(spans)
 	var err error
 	created.salt, created.file, err = d.createSaltedFile(runNameFormat)
 	if err != nil {
@@ -124,7 +125,7 @@ func (w *runWriter) finishRun() error {
 	for _, written := range w.run.sections {
 		footer = append(appendKey(footer, written.getFirstKey()), written.format[:]...)
 	}
-	footer = appendSpaceTable(footer, w.run.spaces)
+	footer = appendSpaceTable(appendTimeline(footer, w.run.timeline), w.run.spaces)
 	w.run.footerOffset = int(w.offset)
 	w.run.spaces, w.run.sections = slices.Clone(w.run.spaces), slices.Clone(w.run.sections) // without spare capacity
 	if err := w.writeBytes(sealBlock(footer, 0, w.run.salt, w.offset)); err != nil {

@@ -10,8 +10,12 @@ import (
 // Selection selects the records of a scan.
 type Selection struct {
 	HasSpace func(space uint32) bool
-	// The scan may omit the records whose Times are all below MinTime.
-	MinTime uint64
+	// Unless Period is zero, the scan may omit the records whose own does not overlap it.
+	Period Period
+}
+
+func (s *Selection) selectsRow(row *spaceRow) bool {
+	return (s.Period == Period{} || s.Period.Overlaps(row.times.Period)) && s.HasSpace(row.space)
 }
 
 // ScanCursor is the progress of ScanSelected. The scan has covered the log before Position.
@@ -26,7 +30,7 @@ type rankRange struct{ first, end int }
 
 // ScanSelected returns up to limit summaries of selected records, in log order, and the cursor to continue from. A call
 // does bounded work, so the result may be empty before the scan ends. It reads nothing of a run, or of its part of the
-// log, that has no selected space.
+// log, that has no selected space or time.
 //
 // A scan from 0 that continues until Position reaches both to and GetRelocationEnd returns, for each selected unpruned key,
 // a version at least as new as its latest before to. It may return other versions, repetitions and pruned keys too.
@@ -44,6 +48,9 @@ func (s *Store) ScanSelected(selection Selection, from ScanCursor, to Position, 
 		source := current.runs[index]
 		if from.Position < source.start { // No run is left for a range whose records are all superseded.
 			return nil, ScanCursor{Position: source.start}, nil
+		}
+		if start := source.timeline.skipEarlySpans(from.Position, selection.Period.First); start > from.Position {
+			return nil, ScanCursor{Position: start}, nil
 		}
 		ranges, isSparse := source.selectRanks(selection, s.getPruned())
 		if !isSparse {
@@ -71,7 +78,7 @@ func (r *run) selectRanks(selection Selection, pruned KeySet) (ranges []rankRang
 	}
 	count := 0
 	for index := range r.spaces {
-		if row := &r.spaces[index]; max(row.times.Latest, row.times.LatestUse) < selection.MinTime || !selection.HasSpace(row.space) || row.isPruned(pruned) {
+		if row := &r.spaces[index]; !selection.selectsRow(row) || row.isPruned(pruned) {
 			continue
 		}
 		first, end := r.spaces.getRanks(index)

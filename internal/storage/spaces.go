@@ -7,27 +7,44 @@ import (
 
 const (
 	legacySpaceRowSize = keySize + 16
-	spaceRowSize       = legacySpaceRowSize + 32
+	spaceRowSize       = legacySpaceRowSize + 48
 )
 
-// Times bounds the times in some records. Their unit is the caller's, and none is 0. The zero value stands for no times.
+// Period is the Unix milliseconds from First through Last. The zero value has none.
+type Period struct{ First, Last uint64 }
+
+// AllTime is the Period that has every other.
+var AllTime = Period{1, math.MaxUint64}
+
+// Join returns the shortest Period that has both.
+func (p Period) Join(other Period) Period {
+	// The subtraction makes 0 the highest value.
+	return Period{min(p.First-1, other.First-1) + 1, max(p.Last, other.Last)}
+}
+
+// Overlaps reports whether a time is in both.
+func (p Period) Overlaps(other Period) bool { return p.First <= other.Last && other.First <= p.Last }
+
+// Times bounds the times in some records, in Unix milliseconds, of which none is 0. The zero value stands for no times.
 type Times struct {
 	// Earliest and Latest are those of the events that the records state.
 	Earliest, Latest uint64
 	// LatestUse also covers their later uses.
 	LatestUse uint64
+	// Period is what a Selection and GetPrunedTime use. It may have events that Earliest and Latest ignore.
+	Period Period
 }
 
 // UnknownTimes stands for records that the caller must read for Earliest and Latest. Joined with any Times, it stays unknown.
-var UnknownTimes = Times{Latest: math.MaxUint64}
+var UnknownTimes = Times{Latest: math.MaxUint64, Period: AllTime}
 
 // IsUnknown reports whether t includes UnknownTimes.
 func (t Times) IsUnknown() bool { return t.Latest == math.MaxUint64 }
 
 // Join returns the bounds of the records of both.
 func (t Times) Join(other Times) Times {
-	// The subtraction makes 0 the highest value.
-	return Times{min(t.Earliest-1, other.Earliest-1) + 1, max(t.Latest, other.Latest), max(t.LatestUse, other.LatestUse)}
+	events := Period{t.Earliest, t.Latest}.Join(Period{other.Earliest, other.Latest})
+	return Times{events.First, events.Last, max(t.LatestUse, other.LatestUse), t.Period.Join(other.Period)}
 }
 
 // spaceTimes has the Times of some records, by space.
@@ -78,7 +95,8 @@ func getSpaceRowSize(isLegacy bool) int {
 func appendSpaceTable(buffer []byte, table spaceTable) []byte {
 	for _, row := range table {
 		buffer = appendFields(littleEndian.AppendUint32(buffer, row.space),
-			row.lowest, row.highest, row.present, uint64(row.endRank), row.times.Earliest, row.times.Latest, row.times.LatestUse)
+			row.lowest, row.highest, row.present, uint64(row.endRank), row.times.Earliest, row.times.Latest, row.times.LatestUse,
+			row.times.Period.First, row.times.Period.Last)
 	}
 	return buffer
 }
@@ -91,7 +109,7 @@ func decodeSpaceTable(data []byte, isLegacy bool) spaceTable {
 		getField := func(index int) uint64 { return littleEndian.Uint64(encoded[4+8*index:]) }
 		table[i] = spaceRow{space: littleEndian.Uint32(encoded), lowest: getField(0), frontier: frontier{getField(1), getField(2)}, times: UnknownTimes}
 		if !isLegacy {
-			table[i].endRank, table[i].times = int(getField(3)), Times{getField(4), getField(5), getField(6)}
+			table[i].endRank, table[i].times = int(getField(3)), Times{getField(4), getField(5), getField(6), Period{getField(7), getField(8)}}
 		}
 	}
 	return table

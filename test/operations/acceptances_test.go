@@ -52,7 +52,7 @@ func TestAuditorListsAcceptancesOfPeriod(t *testing.T) {
 	first, second := mesh.FindRound(eur, 0), mesh.FindRound(eur, 1)
 	boundary := acceptAtAllOwners(t, mesh, eur, first)
 	acceptAtAllOwners(t, mesh, eur, second)
-	acceptAtAllOwners(t, mesh, usd, 1000)
+	afterPruned := acceptAtAllOwners(t, mesh, usd, 1000)
 	mesh.RequireReason(meshtest.SignFirst(eur, first), certificate.ReasonQuorumMet)
 	mesh.RequireReason(eur.SignRelease(1001, "too few", 0, 1), certificate.ReasonBelowThreshold)
 
@@ -65,13 +65,18 @@ func TestAuditorListsAcceptancesOfPeriod(t *testing.T) {
 	mesh.RunCommand(exitError, "acceptances", sinceEver, "--committee", "gbp").RequireText(`"gbp" is not registered`)
 
 	lines := mesh.RunCommand(exitSuccess, "acceptances", sinceEver, "--committee", "usd").Stdout
+	const third = 2000
+	acceptAtAllOwners(t, mesh, mesh.RegisterCommittee("chf"), third)
 	registerNextEpoch(mesh, usd)
 	exported := readText(t, runPrune(mesh, "--older-than=0", "--export-directory", t.TempDir()).Export.Path)
 	// Until anti-entropy has joined the owners' marks, two majorities may report different times.
 	timeField := regexp.MustCompile(`"time":"[^"]+"`)
 	meshtest.RequireEqual(t, "exported lines", timeField.ReplaceAllString(exported, "TIME"), timeField.ReplaceAllString(lines, "TIME"))
 
-	meshtest.RequireEqual(t, "rounds after the prune", listAcceptedRounds(t, auditor, exitReconcile, sinceEver), []uint64{min(first, second), max(first, second)})
+	meshtest.RequireEqual(t, "rounds after the prune", listAcceptedRounds(t, auditor, exitReconcile, sinceEver), []uint64{min(first, second), max(first, second), third})
+	meshtest.RequireEqual(t, "rounds since a pruned release", listAcceptedRounds(t, auditor, exitReconcile, "--since", boundary), []uint64{second, third})
+	meshtest.RequireEqual(t, "rounds since the last pruned release", listAcceptedRounds(t, auditor, exitSuccess, "--since", afterPruned), []uint64{third})
+	meshtest.RequireEqual(t, "rounds of usd since then", listAcceptedRounds(t, auditor, exitSuccess, "--since", afterPruned, "--committee", "usd"), nil)
 	if output := mesh.RunCommand(exitSuccess, "acceptances", "--committee", "eur", "--since=2999-01-01t00:00:00z"); !strings.Contains(output.Stderr, "omits every release") {
 		t.Errorf("standard error is %q for a future --since, expected a warning", output.Stderr)
 	}
@@ -93,4 +98,6 @@ func TestAcceptancesAfterARestoreAreIncomplete(t *testing.T) {
 	if output := mesh.RunCommand(exitHold, "acceptances", sinceEver); !strings.Contains(output.Stderr, `"eur" epoch 1`) {
 		t.Fatalf("standard error is %q, expected it to name epoch 1", output.Stderr)
 	}
+	mesh.RunCommand(exitHold, "acceptances", "--since", time.Now().Add(30*time.Minute).Format(time.RFC3339))
+	mesh.RunCommand(exitSuccess, "acceptances", "--since", time.Now().Add(2*time.Hour).Format(time.RFC3339))
 }

@@ -14,15 +14,16 @@ import (
 )
 
 const (
-	// newKeyRate is a group's share of the peak, per second. The old keys are additional.
-	newKeyRate, oldKeyRate = 333, 33
-	requestTimeout         = 10 * time.Minute
+	// newKeysPerOldKey sets the rate of the requests for old keys, which are additional.
+	newKeysPerOldKey = 10
+	requestTimeout   = 10 * time.Minute
 )
 
 // generator sends an open-loop load, and checks every verdict.
 type generator struct {
-	history *history
-	client  *client.Client
+	history    *history
+	client     *client.Client
+	newKeyRate float64
 	// nextRound is shared by all live epochs. It starts at the time, so that runs use different keys.
 	nextRound int
 }
@@ -35,12 +36,12 @@ type samples []sample
 // loadResult has the requests of one call of runUnderLoad.
 type loadResult struct{ newKeys, oldKeys samples }
 
-func newGenerator(ctx context.Context, h *history, clientDirectory string) (*generator, error) {
+func newGenerator(ctx context.Context, h *history, clientDirectory string, newKeyRate float64) (*generator, error) {
 	config, err := client.LoadConfig(clientDirectory)
 	if err != nil {
 		return nil, err
 	}
-	g := &generator{history: h, nextRound: int(time.Now().UnixMicro())}
+	g := &generator{history: h, newKeyRate: newKeyRate, nextRound: int(time.Now().UnixMicro())}
 	if g.client, err = client.New(config); err != nil {
 		return nil, err
 	}
@@ -83,11 +84,11 @@ func (g *generator) runUnderLoad(ctx context.Context, action func(context.Contex
 	requests.Go(func() {
 		for scheduledAt := time.Now(); sending.Err() == nil; {
 			d, kind := g.history.drawOldDecision(), &result.oldKeys
-			if rand.N(newKeyRate+oldKeyRate) < newKeyRate {
+			if rand.N(newKeysPerOldKey+1) > 0 {
 				g.nextRound++
 				d.day, d.round, kind = g.history.dayCount, g.nextRound, &result.newKeys
 			}
-			scheduledAt = scheduledAt.Add(time.Duration(rand.ExpFloat64() * float64(time.Second) / (newKeyRate + oldKeyRate)))
+			scheduledAt = scheduledAt.Add(time.Duration(rand.ExpFloat64() * float64(time.Second) / (g.newKeyRate + g.newKeyRate/newKeysPerOldKey)))
 			sleepPrecisely(time.Until(scheduledAt))
 			request := sample{scheduledAt: scheduledAt}
 			requests.Add(1)

@@ -1,5 +1,5 @@
 // Largestore measures maintenance and recovery in one group whose stores hold millions of
-// decisions, while the group decides its share of the peak.
+// decisions, while the group decides new keys.
 package main
 
 import (
@@ -29,13 +29,14 @@ const (
 	warmUpDuration = 3 * time.Second
 )
 
-var defaultSteps = []string{"disk", "baseline", "exposure", "acceptances", "check", "prune", "idle", "damage", "refill", "restart", "refill-restart", "export", "audit"}
+var defaultSteps = []string{"disk", "baseline", "exposure", "acceptances", "old-day", "check", "prune", "idle", "damage", "refill", "restart", "refill-restart", "export", "audit"}
 
 type options struct {
 	history
 	directory, targetDirectory, executable string
 	meshDirectory                          string
 	replicaCount                           int
+	rate                                   float64
 	stepNames                              []string
 }
 
@@ -43,8 +44,8 @@ func main() {
 	var o options
 	root := &cobra.Command{Use: "largestore", Short: "Measure one group with large stores on this machine", Args: cobra.NoArgs}
 	root.PreRunE = func(*cobra.Command, []string) error {
-		if o.replicaCount < 3 {
-			return fmt.Errorf("--replicas is %d, expected at least 3", o.replicaCount)
+		if o.replicaCount < 3 || o.rate < 1 {
+			return fmt.Errorf("--replicas is %d and --rate is %g, expected at least 3 and 1", o.replicaCount, o.rate)
 		}
 		return o.prepareSigners()
 	}
@@ -56,8 +57,9 @@ func main() {
 	root.Flags().StringVar(&o.targetDirectory, "target-directory", "", "the same for the refilled store and the export, if they get a disk of their own")
 	root.Flags().StringVar(&o.meshDirectory, "mesh-directory", "", "path at which to keep the mesh; an existing one is used as it is, and needs the same sizes")
 	root.Flags().StringVar(&o.executable, "qcmesh", "", "path of the qcmesh binary; the default builds this checkout's")
+	root.Flags().Float64Var(&o.rate, "rate", 570, "new decisions per second; the default is a group's mean, and 3000 its peak")
 	root.Flags().IntVar(&o.replicaCount, "replicas", 6, "group size")
-	root.Flags().StringSliceVar(&o.stepNames, "steps", defaultSteps, "steps to run; exposure, acceptances and check must precede prune, and prune must precede export")
+	root.Flags().StringSliceVar(&o.stepNames, "steps", defaultSteps, "steps to run; exposure and check must precede prune, and prune must precede export")
 	root.AddCommand(newAccountCommand())
 	harness.ExecuteCommand(root)
 }
@@ -102,7 +104,7 @@ func runBenchmark(ctx context.Context, o *options) (err error) {
 	if err := b.startFilledMesh(ctx, o, ports.BasePort); err != nil {
 		return err
 	}
-	if b.generator, err = newGenerator(ctx, &o.history, meshdirectory.GetClientDirectory(b.Directory)); err != nil {
+	if b.generator, err = newGenerator(ctx, &o.history, meshdirectory.GetClientDirectory(b.Directory), o.rate); err != nil {
 		return err
 	}
 	defer b.client.Close()

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"time"
@@ -48,6 +49,7 @@ var steps = map[string]step{
 	"idle":           {run: (*benchmark).measureIdleNode, isWithoutLoad: true},
 	"exposure":       {run: (*benchmark).measureExposure},
 	"acceptances":    {run: (*benchmark).measureAcceptances},
+	"old-day":        {run: (*benchmark).measureOldDay},
 	"check":          {run: (*benchmark).measureRetentionCheck},
 	"prune":          {run: (*benchmark).measurePrune},
 	"export":         {run: (*benchmark).measureExport},
@@ -146,20 +148,42 @@ func (b *benchmark) measureExposure(ctx context.Context) (string, error) {
 	}, "evidence", "exposure", "--signer", b.history.getMember(exposedCommittee, 0).id)
 }
 
-// measureAcceptances lists the last minute, and then the history of exposedCommittee. It must precede the prunes.
-func (b *benchmark) measureAcceptances(ctx context.Context) (string, error) {
-	start := time.Now()
-	output, err := b.runCommand(ctx, "acceptances", "--since", start.Add(-time.Minute).Format(time.RFC3339))
-	if err != nil {
-		return "", err
+// lineCounter keeps no output, so that a large one causes no garbage collection in the load generator.
+type lineCounter int
+
+func (c *lineCounter) Write(data []byte) (int, error) {
+	*c += lineCounter(bytes.Count(data, []byte("\n")))
+	return len(data), nil
+}
+
+// repeatListing runs `acceptances` back to back, and returns the figures and the line count of the last run.
+func (b *benchmark) repeatListing(ctx context.Context, getFlags func() []string) (figures string, lineCount int, err error) {
+	for deadline := time.Now().Add(minStepDuration); err == nil && time.Now().Before(deadline); {
+		var count lineCounter
+		var messages bytes.Buffer
+		start, command := time.Now(), exec.CommandContext(ctx, b.Executable, append([]string{"acceptances", "--directory", b.Directory}, getFlags()...)...)
+		command.Stdout, command.Stderr = &count, &messages
+		if err = command.Run(); err != nil {
+			err = fmt.Errorf("%w: %s", err, &messages)
+		}
+		figures, lineCount = fmt.Sprintf("%d lines in %.2f s", count, time.Since(start).Seconds()), int(count)
 	}
-	figures := fmt.Sprintf("the last minute's %d lines in %.2f s", bytes.Count(output, []byte("\n")), time.Since(start).Seconds())
-	start = time.Now()
-	output, err = b.runCommand(ctx, "acceptances", "--since", "2000-01-01T00:00:00Z", "--until", start.Add(-dayDuration/2).Format(time.RFC3339),
-		"--committee", decision{committee: exposedCommittee}.getKey().Committee)
-	lineCount := bytes.Count(output, []byte("\n"))
-	return fmt.Sprintf("%s, one committee's %d in %.2f s", figures, lineCount, time.Since(start).Seconds()),
-		errors.Join(err, checkCount("lines", lineCount, b.history.dayCount*b.history.countRounds(exposedCommittee, 0)))
+	return figures, lineCount, err
+}
+
+// measureAcceptances lists the last minute.
+func (b *benchmark) measureAcceptances(ctx context.Context) (string, error) {
+	figures, _, err := b.repeatListing(ctx, func() []string { return []string{"--since", time.Now().Add(-time.Minute).Format(time.RFC3339)} })
+	return figures, err
+}
+
+// measureOldDay lists the first retained day.
+func (b *benchmark) measureOldDay(ctx context.Context) (string, error) {
+	since := time.Now().Add(time.Duration(firstRetainedDay-b.history.dayCount)*dayDuration - dayDuration/2)
+	figures, lineCount, err := b.repeatListing(ctx, func() []string {
+		return []string{"--since", since.Format(time.RFC3339), "--until", since.Add(dayDuration).Format(time.RFC3339)}
+	})
+	return figures, errors.Join(err, checkCount("lines", lineCount, b.history.countDecisions(firstRetainedDay)))
 }
 
 // buildRetentionCommand selects the epochs up to lastDay.

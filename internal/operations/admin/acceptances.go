@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"slices"
 	"sync"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
 // AcceptanceQuery selects the acceptances from Since on and, unless Until is zero, before Until.
@@ -26,9 +29,9 @@ func (a *Admin) WriteAcceptances(ctx context.Context, query AcceptanceQuery, out
 	if err != nil {
 		return nil, err
 	}
-	e := &exporter{admin: a, directory: os.TempDir(), epochs: map[uint32]*registry.Epoch{}, until: query.Until, lastProgress: time.Now()}
+	e := &exporter{admin: a, directory: os.TempDir(), epochs: map[uint32]*registry.Epoch{}, lastProgress: time.Now()}
 	e.result.Path = "the acceptances"
-	committees, names := []string{query.Committee}, map[EpochName]uint32{}
+	committees, names, hasCompactedEpoch := []string{query.Committee}, map[EpochName]uint32{}, false
 	if query.Committee == "" {
 		committees = state.ListCommittees()
 	}
@@ -41,28 +44,69 @@ func (a *Admin) WriteAcceptances(ctx context.Context, query AcceptanceQuery, out
 			epoch := state.FindEpoch(committee, number)
 			if names[getEpochName(epoch)] = epoch.ID; epoch.ID != registry.CompactedEpochID {
 				e.epochs[epoch.ID] = epoch
+			} else {
+				hasCompactedEpoch = true
 			}
 		}
 	}
 	request, groups := buildRangeScan(state, func(id uint32) bool { return e.epochs[id] != nil })
 	// An owner with a shorter log still has every mark that it wrote.
-	request.MinLogSize, request.MinUnixTimeMs, request.IncludeSignatures = 0, query.Since.UnixMilli(), true
+	request.MinLogSize, request.IncludeSignatures, request.IncludePrunedTime = 0, true, true
+	if request.MinUnixTimeMs = query.Since.UnixMilli(); !query.Until.IsZero() {
+		request.EndUnixTimeMs = max(query.Until.UnixMilli(), 1)
+	}
 	e.request = request
-	var mutex sync.Mutex
-	result := new(Completeness)
-	err = e.exportGroups(ctx, groups, output, func(ctx context.Context, scan groupScan) (quorum.Slots, error) {
-		ended, err := a.scanGroup(ctx, scan)
-		if err != nil && ctx.Err() == nil {
-			a.ReportProgress("warning: %v", err)
-			mutex.Lock()
-			defer mutex.Unlock()
-			result.IncompleteGroups = append(result.IncompleteGroups, scan.group)
-		}
-		return ended, ctx.Err()
-	})
-	if err != nil {
+	scans := periodScans{admin: a, servingGroups: groups}
+	// The registry does not keep the groups of an entirely pruned epoch.
+	if hasCompactedEpoch {
+		groups = slices.DeleteFunc(a.listGroups(), func(group topology.GroupID) bool { return int(group) >= state.GroupCount() })
+		request.EpochRanges = append(request.EpochRanges, &qcmeshv1.EpochRange{FirstId: math.MaxUint32, LastId: math.MaxUint32})
+	}
+	if err := e.exportGroups(ctx, groups, output, scans.scanGroup); err != nil {
 		return nil, err
 	}
-	slices.Sort(result.IncompleteGroups)
-	return result, a.assessCompleteness(ctx, state, names, true, result)
+	result := &Completeness{IncompleteGroups: slices.Sorted(slices.Values(scans.incompleteGroups))}
+	if !scans.isPrunedTimeUnknown {
+		result.PrunedThrough = time.UnixMilli(scans.prunedUnixMilli).UTC()
+	}
+	return result, a.assessCompleteness(ctx, state, listScope{names: names, couldSelectLostEpochs: true, since: query.Since}, result)
+}
+
+// periodScans collects what the scans of a query's groups say about the completeness of its list.
+type periodScans struct {
+	admin *Admin
+	// servingGroups have a selected epoch that is not entirely pruned.
+	servingGroups []topology.GroupID
+
+	mutex               sync.Mutex
+	incompleteGroups    []topology.GroupID
+	prunedUnixMilli     int64
+	isPrunedTimeUnknown bool
+}
+
+// scanGroup is Admin.scanGroup, but fails only if ctx ends.
+func (p *periodScans) scanGroup(ctx context.Context, scan groupScan) (quorum.Slots, error) {
+	var prunedTimes []int64
+	visit := scan.visit
+	scan.visit = func(slot int, page *qcmeshv1.ScanMarksResponse) {
+		if visit(slot, page); page.NextPageToken == "" {
+			prunedTimes = append(prunedTimes, page.PrunedUnixTimeMs)
+		}
+	}
+	ended, err := p.admin.scanGroup(ctx, scan)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	switch {
+	case ctx.Err() != nil:
+	case err != nil:
+		p.admin.ReportProgress("warning: %v", err)
+		if p.isPrunedTimeUnknown = true; slices.Contains(p.servingGroups, scan.group) {
+			p.incompleteGroups = append(p.incompleteGroups, scan.group)
+		}
+	default:
+		// Any majority has a mark of each acceptance, so the owners with a new disk or a wrong clock need not count.
+		slices.Sort(prunedTimes)
+		p.prunedUnixMilli = max(p.prunedUnixMilli, prunedTimes[p.admin.layout.Majority()-1])
+	}
+	return ended, ctx.Err()
 }

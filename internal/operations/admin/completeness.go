@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -27,6 +29,8 @@ type Completeness struct {
 	IncompleteEpochs []EpochName `json:"incompleteEpochs,omitempty"`
 	// PrunedEpochCount is the number of IncompleteEpochs that are entirely pruned, as by retention.
 	PrunedEpochCount int `json:"prunedEpochCount,omitempty"`
+	// PrunedThrough, unless it is zero, is a time that no pruned release follows.
+	PrunedThrough time.Time `json:"prunedThrough,omitzero"`
 }
 
 // IsCompleteForRetainedEpochs reports whether the list lacks at most those of entirely pruned epochs.
@@ -34,9 +38,30 @@ func (c *Completeness) IsCompleteForRetainedEpochs() bool {
 	return !c.RolledBack && c.JournalError == "" && !c.MayLackEpochs && len(c.IncompleteGroups) == 0 && len(c.IncompleteEpochs) == c.PrunedEpochCount
 }
 
-// assessCompleteness updates state, and completes result, which has the IncompleteGroups of a finished scan of the epochs
-// in names. couldSelectLostEpochs means that an epoch which a rollback has erased might have been selected.
-func (a *Admin) assessCompleteness(ctx context.Context, state *registry.State, names map[EpochName]uint32, couldSelectLostEpochs bool, result *Completeness) error {
+// restoreClockTolerance is how far the clock that has dated a restore may have been behind the owners'.
+const restoreClockTolerance = time.Hour
+
+// listScope is what a list of releases selects.
+type listScope struct {
+	// names has the IDs of the selected epochs.
+	names map[EpochName]uint32
+	// couldSelectLostEpochs means that an epoch which a rollback has erased might have been selected.
+	couldSelectLostEpochs bool
+	// since, unless it is zero, is the time of the earliest selected release.
+	since time.Time
+}
+
+// followsRestores reports whether all selected releases are later than those that a restore may have lost.
+func (s *listScope) followsRestores(state *registry.State) bool {
+	var latestID uint64
+	for group := range topology.GroupID(state.GroupCount()) {
+		latestID = max(latestID, state.GetRestoreID(group))
+	}
+	return s.since.After(time.Unix(0, int64(min(latestID, math.MaxInt64))).Add(restoreClockTolerance))
+}
+
+// assessCompleteness updates state, and completes result, which has the IncompleteGroups and the PrunedThrough of a finished scan.
+func (a *Admin) assessCompleteness(ctx context.Context, state *registry.State, scope listScope, result *Completeness) error {
 	// The journal is read before the log, or else a concurrent update would look like a rollback.
 	journal, journalErr := a.readJournalIndex()
 	seen, err := a.readSeenLog()
@@ -57,14 +82,18 @@ func (a *Admin) assessCompleteness(ctx context.Context, state *registry.State, n
 			result.JournalError = journalErr.Error()
 		}
 	}
-	result.MayLackEpochs = state.MayLackEpochs() && couldSelectLostEpochs
-	for _, name := range slices.SortedFunc(maps.Keys(names), EpochName.compare) {
-		epoch := state.FindEpochByID(names[name])
-		if epoch.IsRestored() || epoch.IsPruned(0) {
+	countsRestores := !scope.followsRestores(state)
+	countsPrunes := result.PrunedThrough.IsZero() || scope.since.UnixMilli() <= result.PrunedThrough.UnixMilli()
+	result.MayLackEpochs = countsRestores && state.MayLackEpochs() && scope.couldSelectLostEpochs
+	for _, name := range slices.SortedFunc(maps.Keys(scope.names), EpochName.compare) {
+		epoch := state.FindEpochByID(scope.names[name])
+		// The registry forgets that an entirely pruned epoch was restored.
+		isPruned := epoch.IsPruned(registry.AllRounds)
+		if countsRestores && (epoch.IsRestored() || isPruned) || countsPrunes && epoch.IsPruned(0) {
 			result.IncompleteEpochs = append(result.IncompleteEpochs, name)
-		}
-		if epoch.IsPruned(registry.AllRounds) {
-			result.PrunedEpochCount++
+			if isPruned {
+				result.PrunedEpochCount++
+			}
 		}
 	}
 	result.Incomplete = result.PrunedEpochCount > 0 || !result.IsCompleteForRetainedEpochs()

@@ -70,8 +70,6 @@ type exporter struct {
 	directory string
 	request   *qcmeshv1.ScanMarksRequest
 	epochs    map[uint32]*registry.Epoch
-	// until, unless zero, omits the acceptances from that time on.
-	until time.Time
 
 	mutex        sync.Mutex
 	encoder      *json.Encoder
@@ -188,9 +186,6 @@ func (e *exporter) writeAcceptance(mark *qcmeshv1.EpochMark) error {
 	epoch := e.epochs[mark.EpochId]
 	if epoch == nil {
 		return nil // The request's last range may cover other epochs.
-	}
-	if !e.until.IsZero() && mark.UnixTimeMs >= e.until.UnixMilli() {
-		return nil
 	}
 	acceptance := Acceptance{
 		EpochName: getEpochName(epoch), Round: mark.Round, HeadDigest: mark.HeadDigest,

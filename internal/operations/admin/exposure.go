@@ -111,7 +111,7 @@ func (a *Admin) FetchExposure(ctx context.Context, query ExposureQuery) (*Exposu
 	scan := &exposureScan{reportProgress: a.ReportProgress, marks: map[markID]*qcmeshv1.EpochMark{}, lastProgress: time.Now()}
 	scan.selectEpochs(state, isSelected, lateRelatives)
 	exposure.IncompleteGroups = a.scanExposedGroups(ctx, state, scan)
-	if err := a.assessCompleteness(ctx, state, scan.names, len(isSelected) > 0, &exposure.Completeness); err != nil {
+	if err := a.assessCompleteness(ctx, state, listScope{names: scan.names, couldSelectLostEpochs: len(isSelected) > 0}, &exposure.Completeness); err != nil {
 		return nil, err
 	}
 	exposure.Releases = scan.listReleases(view, query.QuorumLostOnly)

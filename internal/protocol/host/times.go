@@ -6,8 +6,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-// GetRecordTimes implements storage.Options.GetTimes with the times of a record's marks, in Unix milliseconds.
-// They are unknown if a mark has no time, or if one is void, because an earlier version of the record has counted that.
+// GetRecordTimes implements storage.Options.GetTimes. The Period has the times of all marks that are not void.
 func GetRecordTimes(key storage.Key, value []byte) (times storage.Times) {
 	if key.Space >= FirstMetadataSpace {
 		return times
@@ -16,11 +15,16 @@ func GetRecordTimes(key storage.Key, value []byte) (times storage.Times) {
 	if codec.Decode(value, &decoded) != nil {
 		return storage.UnknownTimes
 	}
-	stored := &decoded.Record
-	if decoded.IsUnverified {
-		// A forged mark must not make an earlier epoch look superseded. As a use it can only delay a prune.
-		return storage.Times{LatestUse: stored.GetLatestUnixMilli()}
+	// A forged mark must not make an earlier epoch look superseded. As a use it can only delay a prune.
+	if times.LatestUse = decoded.Record.GetLatestUnixMilli(); !decoded.IsUnverified {
+		times = dateVerifiedRecord(&decoded.Record)
 	}
+	times.Period = GetMarkPeriod(&decoded.Record)
+	return times
+}
+
+// dateVerifiedRecord returns unknown times if a mark has none, or if one is void, because an earlier version of the record has counted that.
+func dateVerifiedRecord(stored *record.Record) (times storage.Times) {
 	if len(stored.VoidMarks) > 0 {
 		times = storage.UnknownTimes
 	}
@@ -31,4 +35,13 @@ func GetRecordTimes(key storage.Key, value []byte) (times storage.Times) {
 		times = times.Join(storage.Times{Earliest: mark.UnixMilli, Latest: mark.UnixMilli, LatestUse: stored.GetLatestUnixMilli()})
 	}
 	return times
+}
+
+// GetMarkPeriod returns the period of a record's marks. A mark without a time counts as the earliest.
+func GetMarkPeriod(stored *record.Record) (period storage.Period) {
+	for index := range stored.Marks {
+		unixMilli := max(stored.Marks[index].UnixMilli, 1)
+		period = period.Join(storage.Period{First: unixMilli, Last: unixMilli})
+	}
+	return period
 }

@@ -1059,6 +1059,10 @@ type ScanMarksRequest struct {
 	Summarize bool `protobuf:"varint,6,opt,name=summarize,proto3" json:"summarize,omitempty"`
 	// Adds the signatures to epoch_marks.
 	IncludeSignatures bool `protobuf:"varint,7,opt,name=include_signatures,json=includeSignatures,proto3" json:"include_signatures,omitempty"`
+	// Unless it is 0, omits the epoch_marks from this time on.
+	EndUnixTimeMs int64 `protobuf:"varint,8,opt,name=end_unix_time_ms,json=endUnixTimeMs,proto3" json:"end_unix_time_ms,omitempty"`
+	// Adds pruned_unix_time_ms to the last page.
+	IncludePrunedTime bool `protobuf:"varint,9,opt,name=include_pruned_time,json=includePrunedTime,proto3" json:"include_pruned_time,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1138,6 +1142,20 @@ func (x *ScanMarksRequest) GetSummarize() bool {
 func (x *ScanMarksRequest) GetIncludeSignatures() bool {
 	if x != nil {
 		return x.IncludeSignatures
+	}
+	return false
+}
+
+func (x *ScanMarksRequest) GetEndUnixTimeMs() int64 {
+	if x != nil {
+		return x.EndUnixTimeMs
+	}
+	return 0
+}
+
+func (x *ScanMarksRequest) GetIncludePrunedTime() bool {
+	if x != nil {
+		return x.IncludePrunedTime
 	}
 	return false
 }
@@ -1450,9 +1468,11 @@ type ScanMarksResponse struct {
 	NodeId     string `protobuf:"bytes,6,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// As a page_token, it continues after this page. The last page has one too,
 	// for the records that the node writes later.
-	ResumeToken   string `protobuf:"bytes,7,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ResumeToken string `protobuf:"bytes,7,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
+	// No mark that the node has lost to a prune, in any epoch, is later than this.
+	PrunedUnixTimeMs int64 `protobuf:"varint,8,opt,name=pruned_unix_time_ms,json=prunedUnixTimeMs,proto3" json:"pruned_unix_time_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ScanMarksResponse) Reset() {
@@ -1532,6 +1552,13 @@ func (x *ScanMarksResponse) GetResumeToken() string {
 		return x.ResumeToken
 	}
 	return ""
+}
+
+func (x *ScanMarksResponse) GetPrunedUnixTimeMs() int64 {
+	if x != nil {
+		return x.PrunedUnixTimeMs
+	}
+	return 0
 }
 
 type ListUntrustedCallersRequest struct {
@@ -1694,7 +1721,7 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\x0eResumeResponse\"<\n" +
 	"\x11ApproveLogRequest\x12'\n" +
 	"\x0fsigned_approval\x18\x01 \x01(\fR\x0esignedApproval\"\x14\n" +
-	"\x12ApproveLogResponse\"\xa2\x02\n" +
+	"\x12ApproveLogResponse\"\xfb\x02\n" +
 	"\x10ScanMarksRequest\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x1d\n" +
@@ -1705,7 +1732,9 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\fmin_log_size\x18\x05 \x01(\x04R\n" +
 	"minLogSize\x12\x1c\n" +
 	"\tsummarize\x18\x06 \x01(\bR\tsummarize\x12-\n" +
-	"\x12include_signatures\x18\a \x01(\bR\x11includeSignatures\"@\n" +
+	"\x12include_signatures\x18\a \x01(\bR\x11includeSignatures\x12'\n" +
+	"\x10end_unix_time_ms\x18\b \x01(\x03R\rendUnixTimeMs\x12.\n" +
+	"\x13include_pruned_time\x18\t \x01(\bR\x11includePrunedTime\"@\n" +
 	"\n" +
 	"EpochRange\x12\x19\n" +
 	"\bfirst_id\x18\x01 \x01(\rR\afirstId\x12\x17\n" +
@@ -1734,7 +1763,7 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\tcommittee\x18\x01 \x01(\tR\tcommittee\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\x04R\x05round\x12#\n" +
-	"\x04mark\x18\x04 \x01(\v2\x0f.qcmesh.v1.MarkR\x04mark\"\xbc\x02\n" +
+	"\x04mark\x18\x04 \x01(\v2\x0f.qcmesh.v1.MarkR\x04mark\"\xeb\x02\n" +
 	"\x11ScanMarksResponse\x12(\n" +
 	"\x05marks\x18\x01 \x03(\v2\x12.qcmesh.v1.KeyMarkR\x05marks\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x125\n" +
@@ -1744,7 +1773,8 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\funix_time_ms\x18\x05 \x01(\x03R\n" +
 	"unixTimeMs\x12\x17\n" +
 	"\anode_id\x18\x06 \x01(\tR\x06nodeId\x12!\n" +
-	"\fresume_token\x18\a \x01(\tR\vresumeToken\"F\n" +
+	"\fresume_token\x18\a \x01(\tR\vresumeToken\x12-\n" +
+	"\x13pruned_unix_time_ms\x18\b \x01(\x03R\x10prunedUnixTimeMs\"F\n" +
 	"\x1bListUntrustedCallersRequest\x12'\n" +
 	"\x0fca_certificates\x18\x01 \x03(\fR\x0ecaCertificates\"4\n" +
 	"\x1cListUntrustedCallersResponse\x12\x14\n" +
