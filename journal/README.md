@@ -51,6 +51,8 @@ Bugs:
 - [A marker that could not be renamed forced a restore](bugs/marker-outlives-its-stop.md)
 - [A group started as a new mesh on three newly installed witnesses](bugs/new-witnesses-start-empty-group.md)
 - [A rolled-back registry group confirmed another group's first start](bugs/rolled-back-registry-confirms-first-start.md)
+- [Groups with some new disks named no command, and could wait for each other](bugs/first-start-hides-the-command.md)
+- [A full disk made a group wait for `resume`](bugs/reopened-store-waits-for-resume.md)
 - [Old votes cause a false rollback alarm (open)](bugs/old-votes-cause-false-alarm.md)
 - [Outdated replies set a usable disk aside](bugs/outdated-replies-set-disk-aside.md)
 - [An anchor that was overwritten in place stayed old](bugs/overwritten-anchor.md)

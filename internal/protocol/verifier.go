@@ -50,6 +50,8 @@ type Config struct {
 	InheritedProofs []certificate.Evidence
 	// RequiredRestoreID is that of the registrylog.ObsoleteLogError that ended the previous start, or 0.
 	RequiredRestoreID uint64
+	// MemoryAnchor is that of the failed verifier which this one replaces within a process, or zero.
+	MemoryAnchor recovery.MemoryAnchor
 }
 
 // Verifier is one start of a node.
@@ -110,7 +112,7 @@ func (v *Verifier) loadOwnStore(config Config) *recovery.Disk {
 	if adoption != nil {
 		adoption.CheckRecords()
 	}
-	disk := recovery.JudgeDisk(v.Host)
+	disk := recovery.JudgeDisk(v.Host, config.MemoryAnchor)
 	v.SaveFormat()
 	v.SaveIdentity()
 	v.Log.FinishLoading(config.InheritedProofs)

@@ -90,6 +90,7 @@ func (l *Loop) loadVerifier(addressBook, unadoptedBook authority.Signed) (*loade
 		Key:                  describeKey(l.Node.Credentials.GetLeaf(), l.Node.Credentials.Identity()),
 		InheritedProofs:      readSetAsideProofs(l.Node.DataDirectory, l.Logger),
 		RequiredRestoreID:    l.restart.requiredRestoreID,
+		MemoryAnchor:         l.restart.memoryAnchor,
 	}, time.Now())
 	if err := loaded.verifier.Err(); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", l.Node.DataDirectory, err), store.Close())

@@ -49,7 +49,12 @@ func initFirstNode(t *testing.T, nodeCount int) (*config.Node, *meshdirectory.Me
 func startSingleNode(t *testing.T, archive host.Archive) (context.Context, *Loop, *meshdirectory.Mesh) {
 	t.Helper()
 	node, mesh := initFirstNode(t, 1)
+	ctx, loop := runSingleNode(t, node, archive)
+	return ctx, loop, mesh
+}
 
+func runSingleNode(t *testing.T, node *config.Node, archive host.Archive) (context.Context, *Loop) {
+	t.Helper()
 	// A single node has no peers, so the loop opens no connection.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(t.Context()), 20*time.Second)
 	t.Cleanup(cancel)
@@ -67,7 +72,7 @@ func startSingleNode(t *testing.T, archive host.Archive) (context.Context, *Loop
 		isServing, err = Call(ctx, loop, func(v *protocol.Verifier, done func(bool, error)) { done(v.Replica.IsServing(), nil) })
 		meshtest.RequireNoError(t, err)
 	}
-	return ctx, loop, mesh
+	return ctx, loop
 }
 
 func TestFailedVerifierAnswersItsRequestsBeforeItIsReplaced(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/recovery"
 	"github.com/wilhaven/qcmesh/internal/protocol/registrylog"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
@@ -25,6 +26,8 @@ type restartState struct {
 	requiredRestoreID uint64
 	// findings are those of the failed store, for the next one. A running reopen owns them.
 	findings storage.Findings
+	// memoryAnchor is that of the failed verifier. A running reopen reads it.
+	memoryAnchor recovery.MemoryAnchor
 	// result is not nil while a reopen runs.
 	result chan reopenResult
 }
@@ -78,7 +81,7 @@ func (l *Loop) recoverFromFailure() error {
 // answering if that takes long, as a salvage or a stalled disk does.
 func (l *Loop) startReopen(cause error) {
 	closeStore, addressBook, unadoptedBook, results := l.detachStore(), l.initialAddressBook, l.unadoptedAddressBook, make(chan reopenResult, 1)
-	l.restart.result = results
+	l.restart.result, l.restart.memoryAnchor = results, l.verifier.Recovery.GetMemoryAnchor()
 	l.diskWork.Go(func() {
 		closeStore()
 		l.releaseReserve(cause)

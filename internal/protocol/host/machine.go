@@ -57,7 +57,7 @@ type Machine interface {
 	ListInterimValues(key storage.Key) (values [][]byte, isComplete bool)
 	// GetDisruptionMarker returns a value that changes whenever the process may have been resumed from a memory snapshot:
 	// after a pause or a clock step above MaxPauseDuration, at each signal of the hypervisor, and after a commit that this process
-	// has not made. It runs for every batch of events, so it may not need a system call.
+	// has not made. It outlasts a reopening of the store. It runs for every batch of events, so it may not need a system call.
 	GetDisruptionMarker() uint64
 	// HasLaterFrame reads the journal from the device, and reports whether it has a commit or a name that this process has not
 	// written. It runs off the event loop, after a disruption. The node commits nothing until it returns, and stops if it returns true.

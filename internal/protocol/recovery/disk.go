@@ -54,6 +54,10 @@ func (s *state) Code(c *codec.Coder) {
 // Disk is the result of JudgeDisk.
 type Disk struct {
 	state state
+	// disruptionMarker is the machine's after the store was opened.
+	disruptionMarker uint64
+	// isVouched means that the process's MemoryAnchor vouches for the disk.
+	isVouched bool
 	// WasActive means that no recovery has begun on the disk since it was last active.
 	WasActive bool
 	// EarlierBoots and EarlierCursors are those that an earlier release has kept in its state, if this start converts that.
@@ -63,8 +67,8 @@ type Disk struct {
 
 // JudgeDisk stores where the last incarnation ended, and what the anchor says about the store. It must make the first write of
 // a start: after a crash, any other would leave a longer log, which matches a new journal. An error stops the host.
-func JudgeDisk(h *host.Host) *Disk {
-	disk, anchor := new(Disk), h.Machine.GetAnchor()
+func JudgeDisk(h *host.Host, memory MemoryAnchor) *Disk {
+	disk, anchor := &Disk{disruptionMarker: h.Machine.GetDisruptionMarker()}, h.Machine.GetAnchor()
 	s := &disk.state
 	if h.Load(stateKey, s) {
 		// A crash may have split the first commit of a start.
@@ -84,6 +88,7 @@ func JudgeDisk(h *host.Host) *Disk {
 	case anchor.State == host.AnchorCopied || !anchor.IsDeclared || !s.WasDeclared:
 		s.NeedsStatement = true
 	}
+	disk.isVouched = anchor.State == host.AnchorMatched && disk.disruptionMarker == memory.disruptionMarker && memory.matchesDisk(s, getOpenedEnd(h))
 	h.PutUnreported(stateKey, 0, s)
 	return disk
 }
@@ -93,11 +98,16 @@ func (s *state) recordStop(h *host.Host) (wasActive bool) {
 	if s.Recovering {
 		return false
 	}
-	s.Recovering, s.Progress.Position = true, h.GetDurableEnd()
-	if damage := h.Store.GetDamage(); damage != nil {
-		s.Progress.Position = damage.End
-	}
+	s.Recovering, s.Progress.Position = true, getOpenedEnd(h)
 	return true
+}
+
+// getOpenedEnd returns where the log ended before this start, and before any salvage.
+func getOpenedEnd(h *host.Host) storage.Position {
+	if damage := h.Store.GetDamage(); damage != nil {
+		return damage.End
+	}
+	return h.GetDurableEnd()
 }
 
 // joinInterimStates takes the fences and reservations that the node has acknowledged on other data directories.

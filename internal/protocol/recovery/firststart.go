@@ -33,6 +33,15 @@ func (r *Recovery) checkFirstStart() {
 	}
 }
 
+// needsResumeForFirstStart reports whether a group with some new disks needs its unvouched ones too, once its first start is
+// confirmed. It must ask before that, because the group that confirms it may wait for this one's answers in turn.
+func (r *Recovery) needsResumeForFirstStart() bool {
+	if r.hasHistory() || r.getReserved() != r.getOtherOwners() || r.selectByTrust(quorum.Unvouched) == 0 {
+		return false
+	}
+	return (r.selectByTrust(quorum.Trusted)|r.selectByTrust(quorum.New)).Count() < r.host.Layout.Majority() && !r.isLossFatal(r.findLoss())
+}
+
 // listFirstStartGroups returns the other groups whose logs a first start must ask.
 func (r *Recovery) listFirstStartGroups() []topology.GroupID {
 	h, book := r.host, r.log.GetAddressBook()

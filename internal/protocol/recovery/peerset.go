@@ -52,6 +52,16 @@ func (r *Recovery) getActivePeers() quorum.Slots {
 	})
 }
 
+// selectByTrust returns the owners with trust, among this one and the peers whose reservations count.
+func (r *Recovery) selectByTrust(trust quorum.Trust) (selected quorum.Slots) {
+	for slot := range (r.getReserved() | bitset.Only(r.host.Slot)).All() {
+		if r.judgeOwner(slot) == trust {
+			selected |= bitset.Only(slot)
+		}
+	}
+	return selected
+}
+
 // getKnownStale returns the owners whose disks are known to be stale, which may include this one.
 func (r *Recovery) getKnownStale() quorum.Slots {
 	stale := r.getReserved() & r.selectAnswered(func(slot int) bool { return r.judgeOwner(slot).IsKnownStale() })

@@ -2,7 +2,7 @@
 //
 //   - Recover at every start: reserve and fence a new incarnation, and have enough trusted peers copied
 //     (attempt.go, reserve.go, peerset.go, loss.go, proofpages.go, acceptor.go, restore.go), and let the node vote during a long copy (earlyvotes.go).
-//   - Decide whether the disk is trusted: by its anchor (disk.go, upgrade.go), by statements and fences (trust.go,
+//   - Decide whether the disk is trusted: by its anchor (disk.go, memoryanchor.go, upgrade.go), by statements and fences (trust.go,
 //     firststart.go), by witnesses' reports (witness.go, witnessquery.go), and after a pause (disruption.go).
 //   - Stop a process that is not its node's current one (fenced.go, stray.go, adoption.go).
 //
@@ -73,7 +73,7 @@ type Recovery struct {
 	records Records
 	state   state
 	// isVouched means that the disk needs no declaration: since its last pause, this process has
-	// been active, has received a statement, or has found that its group starts for the first time.
+	// been active, has received a statement, or has found that its group starts for the first time. It outlasts a reopening of the store.
 	isVouched bool
 	// isAnchorReleased and isReleasingAnchor describe the call of Machine.ReleaseAnchor.
 	isAnchorReleased, isReleasingAnchor bool
@@ -90,7 +90,8 @@ type Recovery struct {
 
 // New returns the Recovery of disk, which does nothing until Start.
 func New(h *host.Host, log *registrylog.Log, disk *Disk) *Recovery {
-	r := &Recovery{host: h, log: log, state: disk.state}
+	r := &Recovery{host: h, log: log, state: disk.state, isVouched: disk.isVouched}
+	r.resume.disruptionMarker = disk.disruptionMarker
 	r.witness.received = make(map[topology.NodeID]wire.Progress)
 	h.Vector, h.RestoreID = &r.state.Fenced, &r.state.RestoreID
 	return r
@@ -99,7 +100,7 @@ func New(h *host.Host, log *registrylog.Log, disk *Disk) *Recovery {
 // Start begins the first recovery. mayLackRecords means that the store is empty, or that a salvage could not name its losses.
 func (r *Recovery) Start(records Records, mayLackRecords bool) {
 	s := &r.state
-	r.records, r.resume.disruptionMarker = records, r.host.Machine.GetDisruptionMarker()
+	r.records = records
 	if r.host.Err() != nil {
 		return // The state may be incomplete, so it says nothing about the disk.
 	}

@@ -10,13 +10,17 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
+// firstStartAdvice is for a group whose own disks need no command, or that no statement would help.
+const firstStartAdvice = "start the other groups, and run `qcmesh resume` or `qcmesh restore` for those for which `qcmesh status` asks; " +
+	"if all run and none asks, run `qcmesh restore --all`"
+
 // Status describes a recovery to operators.
 type Status struct {
 	// WaitingFor is empty if the node is serving.
 	WaitingFor string
 	// NeedsRestore is set if the node waits for `qcmesh restore` to begin or finish. A serving node sets it if its registry log can take no entry.
 	NeedsRestore bool
-	// NeedsResume is set if a registry.ResumeStatement for the owners that run would end the recovery.
+	// NeedsResume is set if a registry.ResumeStatement for the owners that run would end the recovery, or leave only a first start.
 	NeedsResume bool
 	// IsUpgrading is set from the first start on a store of an earlier release until the node is active.
 	IsUpgrading bool
@@ -32,45 +36,71 @@ type Status struct {
 
 // GetStatus returns the current status.
 func (r *Recovery) GetStatus() Status {
-	status := Status{
-		Trust: r.getTrust(), IsUpgrading: r.state.IsUpgrading,
-		Incarnation: r.run.incarnation, Boot: r.records.GetBoot(), KnownStale: r.isDiskStale(), RestoreID: r.state.RestoreID,
+	status, describe := r.buildStatus()
+	if describe != nil {
+		status.WaitingFor = describe(r)
 	}
-	switch {
-	case r.log.GetSplitView() != nil:
-		status.WaitingFor = "an operator, because of a " + r.log.GetSplitView().Error()
-	case !r.state.Recovering && r.isRestoreUnsealed():
-		status.WaitingFor, status.NeedsRestore = "`qcmesh restore` to finish sealing the group's committee epochs", true
-	case !r.state.Recovering:
-		status.NeedsRestore = r.log.IsEntryAmbiguous()
-	case r.run.isFencing && r.hasCopiedEnough() && r.isVoteUnknown():
-		status.WaitingFor = "`qcmesh resume`, because its peers have two values for one registry entry, and it may have lost its vote for either; " +
-			"if this machine was rolled back or copied, run " + r.formatRestoreCommand() + " instead"
-		status.NeedsResume = true
-	case r.run.isFencing:
-		status.WaitingFor = "records from " + r.listOwners(r.host.Group, r.run.peers&^r.getCopied())
-	case r.needsRestore():
-		status.WaitingFor, status.NeedsRestore = r.describeLoss(), true
-	case r.log.HasWithheldTail() && r.judgeAnchor() == quorum.Trusted:
-		status.WaitingFor = "the owners of group 0, or a node with the same registry entries: an earlier release wrote the last ones, and a restore may have abandoned them; keep this disk"
-	case r.needsResume() && r.run.unlistedWitness != nil:
-		status.WaitingFor, status.NeedsRestore = r.formatRestoreCommand()+": "+r.describeUnlistedReport(), true
-	case r.needsResume():
-		status.WaitingFor, status.NeedsResume = r.describeChoice(), true
-	default:
-		status.WaitingFor = r.describeWait()
-	}
-	if status.IsVotingEarly = r.IsVotingEarly() && r.log.GetSplitView() == nil; status.IsVotingEarly {
+	if status.IsVotingEarly {
 		status.WaitingFor += "; it already votes, but its disk is incomplete"
 	}
 	return status
 }
 
+// GetBriefStatus is GetStatus without WaitingFor, which takes most of the time.
+func (r *Recovery) GetBriefStatus() Status {
+	status, _ := r.buildStatus()
+	return status
+}
+
+// buildStatus also returns the function that gives WaitingFor, or nil if the node is serving.
+func (r *Recovery) buildStatus() (status Status, describe func(*Recovery) string) {
+	status = Status{
+		Trust: r.getTrust(), IsUpgrading: r.state.IsUpgrading, IsVotingEarly: r.IsVotingEarly() && r.log.GetSplitView() == nil,
+		Incarnation: r.run.incarnation, Boot: r.records.GetBoot(), KnownStale: r.isDiskStale(), RestoreID: r.state.RestoreID,
+	}
+	switch {
+	case r.log.GetSplitView() != nil:
+		describe = func(r *Recovery) string { return "an operator, because of a " + r.log.GetSplitView().Error() }
+	case !r.state.Recovering && r.isRestoreUnsealed():
+		status.NeedsRestore = true
+		describe = func(*Recovery) string { return "`qcmesh restore` to finish sealing the group's committee epochs" }
+	case !r.state.Recovering:
+		status.NeedsRestore = r.log.IsEntryAmbiguous()
+	case r.run.isFencing && r.hasCopiedEnough() && r.isVoteUnknown():
+		status.NeedsResume = true
+		describe = func(r *Recovery) string {
+			return "`qcmesh resume`, because its peers have two values for one registry entry, and it may have lost its vote for either; " +
+				"if this machine was rolled back or copied, run " + r.formatRestoreCommand() + " instead"
+		}
+	case r.run.isFencing:
+		describe = func(r *Recovery) string {
+			return "records from " + r.listOwners(r.host.Group, r.run.peers&^r.getCopied())
+		}
+	case r.needsRestore():
+		status.NeedsRestore, describe = true, (*Recovery).describeLoss
+	case r.log.HasWithheldTail() && r.judgeAnchor() == quorum.Trusted:
+		describe = func(*Recovery) string {
+			return "the owners of group 0, or a node with the same registry entries: an earlier release wrote the last ones, and a restore may have abandoned them; keep this disk"
+		}
+	case !r.needsResume():
+		describe = (*Recovery).describeWait
+	case r.run.unlistedWitness != nil:
+		status.NeedsRestore = true
+		describe = func(r *Recovery) string { return r.formatRestoreCommand() + ": " + r.describeUnlistedReport() }
+	default:
+		status.NeedsResume, describe = true, (*Recovery).describeChoice
+	}
+	return status, describe
+}
+
 // needsResume is false until the active peers have had time to answer.
 func (r *Recovery) needsResume() bool {
 	h, a, reserved := r.host, &r.run, r.getReserved()
-	if !h.IsDue(a.startTime.Add(coldStartTimeout)) || a.restoreID != 0 || !r.countOwners(reserved, quorum.Trusted).IsSufficient(h.Layout) {
+	if !h.IsDue(a.startTime.Add(coldStartTimeout)) || a.restoreID != 0 {
 		return false
+	}
+	if !r.countOwners(reserved, quorum.Trusted).IsSufficient(h.Layout) {
+		return r.needsResumeForFirstStart()
 	}
 	return !r.canRecoverFrom(reserved&^r.getUncopyable()) ||
 		a.isColdStart && r.judgeAnchor() == quorum.Unvouched && r.hasUncheckedEntries(reserved)
@@ -150,7 +180,10 @@ func (r *Recovery) describeWait() string {
 	case isFirstStart && lacksGroup:
 		answers := r.run.witnesses[group]
 		uncounted := (bitset.Only(h.Layout.Replicas) - 1) &^ answers.intact &^ answers.unused
-		return fmt.Sprintf("answers from group %d, to show that this is a first start (none from a trusted or new disk of %s)", group, r.listOwners(group, uncounted))
+		return fmt.Sprintf("answers from group %d, to show that this is a first start (none from a trusted or new disk of %s); %s",
+			group, r.listOwners(group, uncounted), firstStartAdvice)
+	case r.selectByTrust(quorum.New) != 0 && !r.hasHistory():
+		return fmt.Sprintf("other groups to confirm a first start to %s; %s", r.listOwners(h.Group, r.selectByTrust(quorum.New)), firstStartAdvice)
 	}
 	return "its peers to check their disks"
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
-// Resume takes the authority's registry.ResumeStatement for this process. It lasts until the next start or pause.
+// Resume takes the authority's registry.ResumeStatement for this process. It lasts until the process stops or pauses.
 func (r *Recovery) Resume(signed authority.Signed) error {
 	h := r.host
 	var statement registry.ResumeStatement

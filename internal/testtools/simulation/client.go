@@ -12,6 +12,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
 )
 
 var (
@@ -150,10 +151,19 @@ func (m *mesh) drawProcess(group topology.GroupID) *process {
 	return drawElement(m.random, m.getOwners(group)...).findProcess(m.random.Uint64())
 }
 
-// applyUpdate returns once update is stored. All registry owners must be serving.
+// applyUpdate returns once update is stored. All registry owners must run. Like the command, it asks again
+// if the owner was still recovering, or has since noticed that it was resumed. Any other error is final.
 func (m *mesh) applyUpdate(update *registry.Update) {
-	result := m.drawProcess(topology.RegistryGroup).proposeUpdate(update)
-	m.runUntil(func() error { return *result })
+	var wasActive bool
+	var result *error
+	m.runUntil(func() error {
+		if result == nil || errors.Is(*result, host.ErrResumed) || !wasActive && errors.Is(*result, host.ErrUnavailable) {
+			p := m.drawProcess(topology.RegistryGroup)
+			wasActive = p.verifier.Active
+			result = p.proposeUpdate(update)
+		}
+		return *result
+	})
 }
 
 // decideAll submits each certificate anywhere until it is accepted or

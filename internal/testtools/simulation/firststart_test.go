@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
@@ -118,5 +119,56 @@ func TestRolledBackRegistryGroupConfirmsNoFirstStart(t *testing.T) {
 		}); err != nil {
 			t.Errorf("hasUndeclaredAnchors=%t: %v", hasUndeclaredAnchors, err)
 		}
+	}
+}
+
+// startInterruptedFirstStart starts a mesh with undeclared anchors in which only the first activeCounts[group] owners of each group
+// become active, and then cuts the power.
+func startInterruptedFirstStart(t *testing.T, activeCounts ...int) *scenario {
+	s := &scenario{newMesh(meshConfig{replicas: 6, groupCount: len(activeCounts), hasUndeclaredAnchors: true}, rand.New(rand.NewPCG(*firstSeed, 0)), nil), t}
+	s.isOperatorAbsent = true
+	var active, delayed []*node
+	for group, count := range activeCounts {
+		owners := s.getOwners(topology.GroupID(group))
+		active, delayed = append(active, owners[:count]...), append(delayed, owners[count:]...)
+	}
+	fenceReplies := s.dropPackets(hasType[*wire.FenceReply], matchReceiver(delayed...))
+	s.waitForRecovery(active...)
+	s.crashAllNodes()
+	s.network.removeFilter(fenceReplies)
+	s.startAllNodes()
+	s.runFor(maxOutageDuration)
+	s.requireTrust(quorum.Unvouched, active...)
+	s.requireTrust(quorum.New, delayed...)
+	return s
+}
+
+// The new disks of each group wait for the other group, which has too few trusted or new disks to confirm a first start.
+func TestGroupsThatWaitForEachOthersFirstStartAskForResume(t *testing.T) {
+	t.Parallel()
+	if err := catchViolation(func() {
+		s := startInterruptedFirstStart(t, 3, 3)
+		for _, p := range listProcesses(s.nodes) {
+			if status := p.verifier.Recovery.GetStatus(); !status.NeedsResume {
+				reportViolation("progress", "%s waits for %q, expected it to ask for resume", p, status.WaitingFor)
+			}
+		}
+		s.repairMesh()
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Group 1 needs no statement of its own, because its new disks are a majority.
+func TestGroupWhoseFirstStartWaitsForAnotherNamesTheCommands(t *testing.T) {
+	t.Parallel()
+	if err := catchViolation(func() {
+		s := startInterruptedFirstStart(t, 6, 2)
+		s.requireWaitCause(s.nodes[6], "confirm a first start to node-8, node-9, node-10, node-11", "`qcmesh resume`", "`qcmesh restore`")
+		s.requireWaitCause(s.nodes[8], "answers from group 0", "`qcmesh resume`", "`qcmesh restore`")
+		s.sendStatement(s.signStatement(false))
+		s.waitUntilSettled()
+	}); err != nil {
+		t.Fatal(err)
 	}
 }

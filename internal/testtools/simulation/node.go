@@ -6,6 +6,7 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/recovery"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
@@ -21,6 +22,8 @@ type disk struct {
 	inheritedProofs []certificate.Evidence
 	// requiredRestoreID is for the start that follows a store's being set aside.
 	requiredRestoreID uint64
+	// memoryAnchor is for the start that follows a failure within one real process.
+	memoryAnchor recovery.MemoryAnchor
 }
 
 // node is one identity. It has two disks while it is duplicated.

@@ -29,10 +29,10 @@ func (m *mesh) observeStatus(p *process) {
 	if !p.verifier.Recovery.IsBusy() || p.disk.isStray() {
 		return
 	}
-	o, group, status := &m.operator, p.node.group, p.verifier.Recovery.GetStatus()
+	o, group, status := &m.operator, p.node.group, p.verifier.Recovery.GetBriefStatus()
 	p.wasTrusted = status.Trust == quorum.Trusted
 	if status.NeedsRestore && !o.hasAskedForRestore {
-		m.logf("%s waits for %s", p, status.WaitingFor)
+		m.logf("%s waits for %s", p, p.verifier.Recovery.GetStatus().WaitingFor)
 		o.hasAskedForRestore = true
 	}
 	isAlerted := status.NeedsResume || o.isOperatorEager && status.Trust == quorum.Unvouched

@@ -12,6 +12,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol"
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/recovery"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
@@ -93,8 +94,9 @@ func startProcess(n *node, d *disk) *process {
 		Key:               d.getKey(n.id),
 		InheritedProofs:   d.inheritedProofs,
 		RequiredRestoreID: d.requiredRestoreID,
+		MemoryAnchor:      d.memoryAnchor,
 	}, p.getTime())
-	d.requiredRestoreID = 0
+	d.requiredRestoreID, d.memoryAnchor = 0, recovery.MemoryAnchor{}
 	p.snapshotSize = p.verifier.Log.GetSnapshotHeader().Checkpoint.Size
 	p.runEvent(func() {})
 	return p
@@ -240,9 +242,13 @@ func (p *process) beginExit(err error) {
 	p.isExiting = true
 	p.schedule(m.drawDuration(maxExitDelay), func() {
 		p.crash()
-		if !m.isRetired(p.node.group) {
-			p.node.start()
+		if m.isRetired(p.node.group) {
+			return
 		}
+		if !isSuperseded && !p.isPaused && !p.node.isDown { // The event loop reopens the store.
+			p.disk.memoryAnchor = p.verifier.Recovery.GetMemoryAnchor()
+		}
+		p.node.start()
 	})
 }
 

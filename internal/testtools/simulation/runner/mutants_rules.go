@@ -63,6 +63,7 @@ func init() {
 		mutant{"rule 2: a recovery ignores a higher reservation", []edit{{reserve, "s.Reserved.Join(&other.Reserved)", ""}}},
 		mutant{"rule 2: a pause marks the disk as stale", []edit{{disruption, "r.run.followsDisruption = true", "r.state.KnownStale = true"}}},
 		mutant{"rule 4: a declared anchor needs a statement", []edit{{trust, "case s.NeedsStatement || !r", "case true || !r"}}},
+		mutant{"rule 4: a first start precedes the request for a statement", []edit{{"protocol/recovery/status.go", "return r.needsResumeForFirstStart()", "return false"}}},
 		mutant{"rule 6: a cold start waits for every witness", []edit{{peerSet, "a.hasAwaitedWitnesses || r.hasAllWitnessAnswers()", "r.hasAllWitnessAnswers()"}}},
 	)
 }
