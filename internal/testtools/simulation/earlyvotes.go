@@ -89,6 +89,14 @@ func (p *process) checkEarlyReply(reply any, vector *quorum.Vector) {
 	p.mesh.mark(earlyVote)
 }
 
+// findRecordVoter returns the process that votes on some or all keys for n, or nil.
+func (n *node) findRecordVoter() *process {
+	if p := n.findEarlyVoter(); p != nil && p.verifier.Recovery.GetIncarnation() == n.earlyIncarnation {
+		return p
+	}
+	return n.findVoter()
+}
+
 // wouldOmitMark reports whether n would count in a majority for key now, without a mark of digest.
 func (k *checker) wouldOmitMark(n *node, key certificate.Key, digest certificate.Digest) bool {
 	if p := n.findEarlyVoter(); p != nil && p.verifier.Recovery.GetIncarnation() == n.earlyIncarnation {

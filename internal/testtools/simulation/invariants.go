@@ -129,8 +129,11 @@ func (k *checker) checkLogDurability(group topology.GroupID) {
 		return
 	}
 	for _, barrier := range k.storedBarriers {
-		if slices.Contains(barrier.Groups, group) && k.hasMajority(group, func(p *process) bool { return p.verifier.Registry.Size() < barrier.Size }) {
-			reportViolation("the barrier", "entry %d is stored, but a majority of group %d is active without it", barrier.Size-1, group)
+		if slices.Contains(barrier.Groups, group) && k.mesh.countOwners(group, func(owner *node) bool {
+			p := owner.findRecordVoter()
+			return p != nil && p.verifier.Registry.Size() < barrier.Size
+		}) >= k.mesh.layout.Majority() {
+			reportViolation("the barrier", "entry %d is stored, but a majority of group %d votes without it", barrier.Size-1, group)
 		}
 	}
 	if size := k.log.Size(); group == topology.RegistryGroup && size > 0 && k.hasMajority(group, func(p *process) bool {

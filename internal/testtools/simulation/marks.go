@@ -49,6 +49,9 @@ func (s markSet) checkWrite(p *process, storageKey storage.Key, value []byte) {
 			continue
 		}
 		s[markID{key, mark.Digest}] = true
+		if !p.verifier.Replica.IsServingKey(storageKey) {
+			reportViolation("P5", "%s endorsed digest %x for %s before it recovered that key", p, mark.Digest[:2], key)
+		}
 		eligible := mark.Members &^ written.GetConflicting() &^ epoch.Accused &^ epoch.Revoked
 		if eligible.Count() < epoch.Threshold || epoch.IsSealed(key.Round) {
 			reportViolation("possiblyAcceptedDigests", "%s marked digest %x for %s with the eligible members %b, expected %d and no seal",
