@@ -85,7 +85,7 @@ func (m *markScan) readSteps(ctx context.Context, start markCursor) (*qcmeshv1.S
 		// A step that makes no progress has reached m.end, which only the next page renews.
 		if step.NextPageToken == "" || step.NextPageToken == formatMarkPageToken(start) ||
 			len(page.Marks)+len(page.EpochMarks)+len(page.EpochSummaries) >= maxPageMarks || time.Now().After(deadline) || ctx.Err() != nil {
-			return page, nil
+			return page, ctx.Err()
 		}
 		if start, err = parseMarkPageToken(step.NextPageToken); err != nil {
 			return nil, err
