@@ -250,7 +250,7 @@ func TestRelocationEndCoversSupersedingRecord(t *testing.T) {
 
 func TestRecentIndexGrowsAndShrinks(t *testing.T) {
 	t.Parallel()
-	index, load := newRecentIndex(0, testTimeout), newWorkload(1, 200000)
+	index, load := newRecentIndex(0, 24*time.Hour), newWorkload(1, 200000)
 	latest := map[Key]uint64{}
 	addEntries := func(count int) {
 		for range count {
