@@ -2,11 +2,15 @@ package storage
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -60,7 +64,13 @@ type largeStore struct {
 	hasRandomRounds                   bool
 }
 
-const dailySpaceCount = 2000
+const (
+	dailySpaceCount = 2000
+	// One record in rewriteInterval replaces an old one, as after a re-check. One in permanentInterval is never pruned, like a registry entry.
+	rewriteInterval, permanentInterval = 100, 10_000
+	// minProbeDuration gives a p99 over thousands of commits.
+	minProbeDuration = 4 * time.Second
+)
 
 func (s *largeStore) getKey(day, index int) Key {
 	if s.hasRandomRounds {
@@ -95,6 +105,67 @@ func (s *largeStore) measureStep(name string, count int, step func()) {
 		float64(s.fileSystem.readCount.Load()-readCount)/float64(count), float64(s.fileSystem.readSize.Load()-readSize)/1e6/float64(count))
 }
 
+// measureCommits logs the latency of about 1,000 commits a second during work, which it repeats for minProbeDuration.
+func (s *largeStore) measureCommits(name string, work func()) {
+	var latencies []time.Duration
+	var isDone atomic.Bool
+	var probe sync.WaitGroup
+	probe.Go(func() {
+		for !isDone.Load() {
+			start := time.Now()
+			s.Put(Key{Space: math.MaxUint32 - 1}, 0, make([]byte, s.valueLength))
+			require.NoError(s.b, s.commitAndWait())
+			latencies = append(latencies, time.Since(start))
+			time.Sleep(time.Millisecond - time.Since(start))
+		}
+	})
+	start := time.Now()
+	for time.Since(start) < minProbeDuration {
+		work()
+	}
+	isDone.Store(true)
+	probe.Wait()
+	slices.Sort(latencies)
+	s.b.Logf("commits %s, %.0f s: p99 %v, max %v", name, time.Since(start).Seconds(),
+		latencies[len(latencies)*99/100].Round(time.Microsecond), latencies[len(latencies)-1].Round(time.Microsecond))
+}
+
+func (s *largeStore) measureBackgroundWork() {
+	sleep := func() { time.Sleep(minProbeDuration) }
+	s.measureCommits("alone", sleep)
+	s.evictFiles()
+	s.measureCommits("beside cold lookups", func() { s.requireKey(s.getKey(s.dayCount/3, rand.N(s.dailyCount)), true) })
+	s.measureCommits("beside a partition's merge", func() { require.NoError(s.b, s.replaceRuns(s.manifest.Load().runs[:1])) })
+	current := s.manifest.Load()
+	s.workers.Go(func() { _ = s.scrubFile(current, current.segments[1].getName()) }) // Close ends it.
+	s.measureCommits("beside a scrub", sleep)
+}
+
+func (s *largeStore) pruneDay(day int) {
+	pruned := KeySet{{0, uint32((day+1)*dailySpaceCount - 1), math.MaxUint64}}
+	s.Prune(pruned)
+	s.waitForPrune(pruned)
+}
+
+func (s *largeStore) measurePrunes() {
+	const countedDayCount = 6
+	var figures []string
+	for day := range countedDayCount {
+		before, start := s.GetStats(), time.Now()
+		s.pruneDay(day)
+		after := s.GetStats()
+		figures = append(figures, fmt.Sprintf("%d, %.2f, %.1f", int64(before.DiskBytes-after.DiskBytes)/1e6, float64(after.BytesWritten-before.BytesWritten)/1e6, time.Since(start).Seconds()))
+	}
+	s.b.Logf("daily prunes, MB freed, MB written, s: %s", strings.Join(figures, "; "))
+	s.measureCommits("alone", func() { time.Sleep(minProbeDuration) })
+	day := countedDayCount
+	s.measureCommits("beside prunes", func() {
+		s.pruneDay(min(day, s.dayCount-2))
+		day++
+		time.Sleep(10 * time.Millisecond)
+	})
+}
+
 func (s *largeStore) fillStore() {
 	s.open()
 	require.NoError(s.b, s.ReleaseJournal())
@@ -102,7 +173,14 @@ func (s *largeStore) fillStore() {
 	for day := range s.dayCount {
 		littleEndian.PutUint64(value, uint64(day+1))
 		for index := range s.dailyCount {
-			if s.Put(s.getKey(day, index), 1, value); index%int(s.thresholds.segmentSize/1024) == 0 {
+			s.Put(s.getKey(day, index), 1, value)
+			if day > 0 && index%rewriteInterval == 0 {
+				s.Put(s.getKey(rand.N(day), rand.N(s.dailyCount)), 2, value)
+			}
+			if index%permanentInterval == 0 {
+				s.Put(Key{Space: math.MaxUint32, Round: uint64(day*s.dailyCount + index)}, 0, value)
+			}
+			if index%min(int(s.thresholds.segmentSize/1024), 8192) == 0 {
 				require.NoError(s.b, s.commitAndWait())
 			}
 		}
@@ -125,7 +203,14 @@ func (s *largeStore) measureLookups() {
 	getNewKey := func() { s.requireKey(s.getKey(s.dayCount-1, 2*s.dailyCount+rand.N(s.dailyCount)), false) }
 	s.measureStep("old key, cold", 200, getOldKey)
 	s.measureStep("new key", 2000, getNewKey)
-	if s.hasRandomRounds {
+	if !s.hasRandomRounds {
+		for index := range dailySpaceCount {
+			s.Put(Key{Space: s.getKey(s.dayCount-1, index).Space, Round: math.MaxUint64}, 1, make([]byte, s.valueLength))
+		}
+		require.NoError(s.b, s.rotateAndFlush())
+		s.measureStep("new key after an enormous round", 2000, getNewKey)
+		s.measureStep("recent key after an enormous round", 200, func() { s.requireKey(s.getKey(s.dayCount-1, rand.N(s.dailyCount)), true) })
+	} else {
 		for s.manifest.Load().listGroups(&s.thresholds)[0][0].groupFilter.Load() == nil || len(s.compactorSignal) > 0 {
 			for range 5000 {
 				getNewKey()
@@ -161,8 +246,9 @@ func (s *largeStore) measureSteps() {
 	runtime.ReadMemStats(&memory)
 	descriptors, _ := os.ReadDir("/proc/self/fd")
 	current := s.manifest.Load()
-	s.b.Logf("%d MB in %d segments and %d runs with %d rows; heap %d MiB, %d descriptors, manifest %d KB", s.GetStats().DiskBytes/1e6,
-		len(current.segments), len(current.runs), countRows(current.runs), memory.HeapAlloc>>20, len(descriptors), len(encodeManifest(current))/1000)
+	s.b.Logf("%d MB in %d segments and %d runs with %d rows and %.1f bytes per key; heap %d MiB, %d descriptors, manifest %d KB", s.GetStats().DiskBytes/1e6,
+		len(current.segments), len(current.runs), countRows(current.runs), float64(sumFileSizes(current.runs))/float64(countEntries(current.runs)),
+		memory.HeapAlloc>>20, len(descriptors), len(encodeManifest(current))/1000)
 	s.measureLookups()
 	s.measureStep("ListSpaces of all", 1, func() {
 		_, err := s.ListSpaces(0, math.MaxUint32)
@@ -176,34 +262,27 @@ func (s *largeStore) measureSteps() {
 	})
 	s.measureStep("checkpoint", 10, func() { require.NoError(s.b, s.writeThrough(s.Put(Key{Space: math.MaxUint32}, 1, make([]byte, 8)))) })
 	if !s.hasRandomRounds {
+		s.measureBackgroundWork()
 		s.measureSalvage("salvage of a segment's sector, cold", func(m *manifest) string { return m.segments[len(m.segments)/3].getName() })
 		s.measureSalvage("salvage of a partition's run, cold", func(m *manifest) string { return m.runs[0].getName() })
 		require.NoError(s.b, s.ReleaseJournal())
-		for day := range uint32(2) {
-			before, pruned := s.GetStats(), KeySet{{0, (day+1)*dailySpaceCount - 1, math.MaxUint64}}
-			s.measureStep("prune of a day", 1, func() {
-				s.Prune(pruned)
-				s.waitForPrune(pruned)
-			})
-			after := s.GetStats()
-			s.b.Logf("it freed %d MB, and wrote %.2f MB", (before.DiskBytes-after.DiskBytes)/1e6, float64(after.BytesWritten-before.BytesWritten)/1e6)
-		}
+		s.measurePrunes()
 	}
 	s.closeStore()
 }
 
-// BenchmarkLargeStore needs -benchtime 1x and -v, and up to 13 GB in TMPDIR.
+// BenchmarkLargeStore needs -benchtime 1x and -v, and up to 36 GB in TMPDIR.
 func BenchmarkLargeStore(b *testing.B) {
 	for name, scenario := range map[string]struct {
 		dayCount, dailyCount, valueLength int
 		hasRandomRounds                   bool
 		divisor                           Position // Of the sizes of segments and partitions.
 	}{
-		// The records have a quarter of their size, so a partition has its real number of entries.
-		"FiftyMillion": {10, 5_000_000, 162, false, 4},
+		// The records, segments and partitions have their real sizes.
+		"FiftyMillion": {10, 5_000_000, 632, false, 1},
 		// The store has the files and the spaces of 4.4 billion decisions.
-		"NinetyDays":   {90, 47_700, 744, false, 1024},
-		"RandomRounds": {90, 47_700, 744, true, 1024},
+		"NinetyDays":   {90, 47_700, 632, false, 1024},
+		"RandomRounds": {90, 47_700, 632, true, 1024},
 	} {
 		b.Run(name, func(b *testing.B) {
 			s := &largeStore{
@@ -213,6 +292,9 @@ func BenchmarkLargeStore(b *testing.B) {
 			require.NoError(b, Format(s.directory))
 			t := &s.thresholds
 			t.segmentSize, t.partitionSize, t.groupSize = t.segmentSize/scenario.divisor, t.partitionSize/scenario.divisor, t.groupSize/scenario.divisor
+			if scenario.divisor == 1 {
+				t.segmentSize *= maxSegmentGrowth
+			}
 			t.maxReplaySize, t.pruneDelayPerMebibyte, t.scrubInterval = min(t.maxReplaySize, t.partitionSize/4), 0, 0
 			s.measureSteps()
 		})

@@ -94,11 +94,11 @@ def restart_from_machines(mesh, nodes, name):
 
 
 @contextlib.contextmanager
-def mount_small_volume(mesh, node):
+def mount_small_volume(mesh, node, size="32m"):
     """Moves the data directory of a stopped node to a tmpfs, and yields its path."""
     volume = mesh.get_data_directory(node)
     mesh.create_snapshot([node], "volume")
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=32m", "tmpfs", volume], check=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", volume], check=True)
     try:
         shutil.copytree(f"{mesh.directory}/volume-{node}", volume, dirs_exist_ok=True)
         yield volume
@@ -107,4 +107,4 @@ def mount_small_volume(mesh, node):
 
 
 def fill_volume(volume):
-    subprocess.run(["dd", "if=/dev/zero", f"of={volume}/filler", "bs=4096", "count=8192"], capture_output=True)
+    subprocess.run(["dd", "if=/dev/zero", f"of={volume}/filler", "bs=4096", "count=65536"], capture_output=True)
