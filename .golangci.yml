@@ -93,7 +93,7 @@ linters:
             - github.com/wilhaven/qcmesh/internal/protocol/clientwire
             - github.com/wilhaven/qcmesh/internal/protocol/collector/
         rpc:
-          files: ["${base-path}/internal/rpc/**", "!$test", "!**/router/**", "!**/transporttest/**"]
+          files: ["${base-path}/internal/rpc/**", "!$test", "!**/router/**", "!**/prechecker/**", "!**/transporttest/**"]
           list-mode: lax
           deny: *module
           allow:
@@ -116,6 +116,14 @@ linters:
             - github.com/wilhaven/qcmesh/internal/rpc
             - github.com/wilhaven/qcmesh/internal/signature$
             - github.com/wilhaven/qcmesh/receipt
+        prechecker:
+          files: ["${base-path}/internal/rpc/prechecker/**", "!$test"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - github.com/wilhaven/qcmesh/certificate
+            - github.com/wilhaven/qcmesh/internal/protocol/collector$
+            - github.com/wilhaven/qcmesh/internal/signature
         public:
           files: ["${base-path}/client/**", "${base-path}/receipt/**", "!$test"]
           list-mode: lax

@@ -107,7 +107,7 @@ func addLoadFlags(command *cobra.Command, c *loadgen.Config) {
 	flags.DurationVar(&c.SprayAt, "spray-at", c.SprayAt, "start of the spray within the timed part")
 	flags.BoolVar(&c.RetryWithoutBackoff, "retry-without-backoff", false, "resend at once after a hold, to test overload")
 	flags.BoolVar(&c.Coordinated, "coordinated", false, "send each certificate to one owner, which coordinates, instead of asking all owners for votes")
-	flags.BoolVar(&c.Precheck, "precheck", false, "check the signatures in the clients, so that the owners need not")
+	flags.BoolVar(&c.DisablePrecheck, "disable-precheck", false, "leave all signature checks to the owners")
 	flags.BoolVar(&c.Receipts, "receipts", false, "ask for a receipt with each acceptance, and verify its signatures")
 	flags.Func("shard", "send part `i/n` of the load, with i from 0; all shards need the same other flags", func(text string) error {
 		index, count, _ := strings.Cut(text, "/")

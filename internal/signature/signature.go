@@ -4,7 +4,7 @@
 // (R, s) by the key A is valid when A and R decode to curve points (canonically encoded or not), s is below the group
 // order L, and 8(sB - hA - R) is the identity, where h = SHA-512(R || A || message) mod L.
 //
-// Clients link this package, so it imports nothing from this module. The node's faster verifier is in batch, which
+// Package certificate links this one, so it imports nothing from this module. The faster verifier is in batch, which
 // runs the assembly in simd, which generator writes.
 package signature
 

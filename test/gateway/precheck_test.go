@@ -4,12 +4,9 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
-	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -17,10 +14,7 @@ import (
 func TestGatewayPrechecksAndLeavesInvalidSignaturesToTheOwners(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 6)
-	committee, path := mesh.RegisterCommittee("eur"), filepath.Join(meshdirectory.GetClientDirectory(mesh.Directory), "config.json")
-	config, err := os.ReadFile(path)
-	meshtest.RequireNoError(t, err)
-	meshtest.RequireNoError(t, os.WriteFile(path, []byte(strings.Replace(string(config), "{", `{"precheck": true,`, 1)), 0o600))
+	committee := mesh.RegisterCommittee("eur")
 	conn, url, round := dialGateway(t, startGateway(t, mesh)), "http://"+mesh.LoadNode(0).Listen.Metrics+"/metrics", uint64(0)
 	meshtest.WaitUntil(t, func() error {
 		round++

@@ -41,7 +41,6 @@ func startPrecheckTest(t *testing.T) *precheckTest {
 func (p *precheckTest) openClient(directory string) *client.Client {
 	config, err := client.LoadConfig(directory)
 	meshtest.RequireNoError(p.t, err)
-	config.Precheck = true
 	opened, err := client.New(config)
 	meshtest.RequireNoError(p.t, err)
 	p.t.Cleanup(func() { opened.Close() })

@@ -8,7 +8,7 @@ import (
 
 var publicPackages = []string{"./certificate", "./client", "./receipt", "./signinghistory"}
 
-func TestPublicPackagesLinkNoAssemblyOrServerCode(t *testing.T) {
+func TestPublicPackagesLinkNoServerCodeAndOnlyTheSignatureAssembly(t *testing.T) {
 	t.Parallel()
 	forbidden := regexp.MustCompile(`^` + regexp.QuoteMeta(modulePath) +
 		`/(internal/(storage|node|gateway|operations|testtools|base/atomicfile|rpc/tlsbuffer)\b|.*\.s\b)|prometheus|cobra|google.golang.org/grpc`)
@@ -18,7 +18,7 @@ func TestPublicPackagesLinkNoAssemblyOrServerCode(t *testing.T) {
 		packages := runProgram(t, getRepositoryPath(t, "."), 0, append(arguments, publicPackages...)...)
 		requireContains(t, packages, modulePath+"/internal/protocol/collector []")
 		for line := range strings.Lines(packages) {
-			if forbidden.MatchString(line) {
+			if forbidden.MatchString(line) && !strings.HasPrefix(line, modulePath+"/internal/signature/simd ") {
 				t.Errorf("on %s, the public packages link %s", system, line)
 			}
 		}

@@ -32,7 +32,7 @@ type forger struct {
 // prepareForger registers a committee, and sends it a few valid certificates, after which owners may skip checks.
 func prepareForger(ctx context.Context, directory string, isLying bool) (*forger, error) {
 	config, f := loadgen.DefaultConfig(), new(forger)
-	config.Rate, config.WarmUp, config.Duration, config.ConflictRate, config.Precheck = 100, 300*time.Millisecond, time.Second, 0, true
+	config.Rate, config.WarmUp, config.Duration, config.ConflictRate = 100, 300*time.Millisecond, time.Second, 0
 	config.SignerCount, config.CommitteeCount, config.ClientCount = 11, 1, 1
 	run, err := loadgen.Prepare(ctx, directory, config, io.Discard)
 	if err != nil {

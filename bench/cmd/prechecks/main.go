@@ -29,7 +29,7 @@ import (
 type options struct {
 	directory, executable, loadExecutable, loadCPUs string
 	nodeCPUs, cases                                 []string
-	duration                                        time.Duration
+	duration, warmUp                                time.Duration
 	clientCount                                     int
 }
 
@@ -54,6 +54,7 @@ func main() {
 	flags.StringVar(&o.loadCPUs, "load-cpus", "", "pin the clients to this CPU list")
 	flags.StringSliceVar(&o.cases, "cases", []string{"owners:mix:3000", "client:mix:3000"}, "runs, each as owners or client, then mix, listing, spray or failure, then the rate")
 	flags.DurationVar(&o.duration, "duration", 4*time.Second, "length of each timed part")
+	flags.DurationVar(&o.warmUp, "warm-up", 2*time.Second, "length of the untimed load before it")
 	flags.IntVar(&o.clientCount, "clients", 200, "number of clients")
 	harness.ExecuteCommand(root)
 }
@@ -141,10 +142,9 @@ func (c benchmarkCase) measure(ctx context.Context, o *options) (figures string,
 
 // sendLoad calls disturb at the start of the timed part. A wrong answer is an error.
 func (c benchmarkCase) sendLoad(ctx context.Context, o *options, directory string, disturb func() error) (*history.Report, error) {
-	// With few signers, the owners have all key tables before the timed part.
-	load := harness.NewCommand(ctx, o.loadCPUs, o.loadExecutable, "load", "--directory", directory, "--json", "--yes", "--signers", "2200", "--committees", "200",
-		"--rate", strconv.Itoa(c.rate), "--clients", strconv.Itoa(o.clientCount), "--duration", o.duration.String(), "--warm-up", "1s", "--timeout", "1s",
-		"--precheck="+strconv.FormatBool(c.isPrechecked))
+	load := harness.NewCommand(ctx, o.loadCPUs, o.loadExecutable, "load", "--directory", directory, "--json", "--yes",
+		"--rate", strconv.Itoa(c.rate), "--clients", strconv.Itoa(o.clientCount), "--duration", o.duration.String(), "--warm-up", o.warmUp.String(), "--timeout", "1s",
+		"--disable-precheck="+strconv.FormatBool(!c.isPrechecked))
 	var output, log strings.Builder
 	load.Stdout = &output
 	progress, err := load.StderrPipe()

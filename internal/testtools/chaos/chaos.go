@@ -70,7 +70,7 @@ func (c *Config) getLoadConfig(stageIndex int) loadgen.Config {
 	load.RecheckShare, load.DirectShare = 0.1, 0.5
 	// One stage in three has its certificates coordinated by an owner.
 	load.Coordinated = (c.Seed+uint64(stageIndex))%3 == 0
-	load.Precheck = (c.Seed+uint64(stageIndex))%3 == 1
+	load.DisablePrecheck = (c.Seed+uint64(stageIndex))%3 != 1
 	return load
 }
 

@@ -77,8 +77,8 @@ type Config struct {
 	// because it amplifies overload; turn it on to test admission control. See
 	// journal/decisions/load-generator.md.
 	RetryWithoutBackoff bool
-	// Coordinated and Precheck are those of client.Config.
-	Coordinated, Precheck bool
+	// Coordinated and DisablePrecheck are those of client.Config.
+	Coordinated, DisablePrecheck bool
 	// Receipts asks for a receipt with each acceptance, except in a spray or at a chosen verifier.
 	Receipts bool
 

@@ -43,7 +43,7 @@ func Prepare(ctx context.Context, meshDirectory string, config Config, progress 
 	if err != nil {
 		return nil, err
 	}
-	clientConfig.Coordinated, clientConfig.Precheck = config.Coordinated, config.Precheck
+	clientConfig.Coordinated, clientConfig.DisablePrecheck = config.Coordinated, config.DisablePrecheck
 	run := &Run{progress: progress, administrator: administrator, endpoints: clientConfig.Endpoints}
 	fmt.Fprintf(progress, "Signing %d certificates\n", config.countPerShard(config.Rate, config.WarmUp+config.Duration))
 	run.Workload, err = newWorkloadWithSecret(administrator.Mesh(), administrator.DeriveSecret("load signers"), config)
