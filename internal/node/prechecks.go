@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -15,6 +16,9 @@ import (
 	"github.com/wilhaven/qcmesh/internal/signature"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
+
+// recordsPerCheck fills the lanes of a batch, which then takes about as long as a job may run between pauses.
+const recordsPerCheck = 12
 
 // scannedRecord is an unverified value that a scan has read.
 type scannedRecord struct {
@@ -55,15 +59,18 @@ func (a *scanAuthenticator) visitAuthentic(scanned []scannedRecord, visit func(s
 	if err := a.findEpochs(epochs); err != nil {
 		return err
 	}
-	for index := range scanned {
-		key := scanned[index].key
-		epoch := epochs[key.Space]
-		if epoch == nil {
-			return fmt.Errorf("%w: the registry log no longer has epoch ID %d", host.ErrUnavailable, key.Space)
+	for chunk := range slices.Chunk(scanned, recordsPerCheck) {
+		claims := make([]precheck.Claim, len(chunk))
+		for index := range chunk {
+			key := chunk[index].key
+			if claims[index] = (precheck.Claim{Epoch: epochs[key.Space], Round: key.Round, Set: &chunk[index].stored.Record.Sets[0]}); claims[index].Epoch == nil {
+				return fmt.Errorf("%w: the registry log no longer has epoch ID %d", host.ErrUnavailable, key.Space)
+			}
 		}
-		visit(key, scanned[index].stored.Authenticate(func(set *record.StatementSet) bool {
-			return precheck.IsAuthentic(a.verifier, a.mesh, epoch, key.Round, set)
-		}))
+		precheck.CheckClaims(a.verifier, a.mesh, claims)
+		for index := range chunk {
+			visit(chunk[index].key, chunk[index].stored.Authenticate(func(*record.StatementSet) bool { return claims[index].IsAuthentic }))
+		}
 		a.job.PauseIfDue()
 	}
 	return nil
@@ -82,7 +89,7 @@ func (c precheckCollector) Collect(metrics chan<- prometheus.Metric) {
 		return // statusCollector reports it.
 	}
 	unchecked := prometheus.NewDesc("qcmesh_votes_unchecked_total", "Endorsements that relied on the client's check of the signatures.", nil, nil)
-	forgers := prometheus.NewDesc("qcmesh_forging_clients", "Identities that have sent an invalid signature as prechecked since the node's start.", nil, nil)
+	forgers := prometheus.NewDesc("qcmesh_forging_clients", "Identities that have sent an invalid signature as prechecked in the last 24 hours.", nil, nil)
 	metrics <- prometheus.MustNewConstMetric(unchecked, prometheus.CounterValue, float64(stats.UncheckedVoteCount))
 	metrics <- prometheus.MustNewConstMetric(forgers, prometheus.GaugeValue, float64(stats.ForgerCount))
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 )
 
@@ -50,7 +51,7 @@ func (s *Stored) IsEmpty() bool {
 
 // AdmitsUnverified reports whether set may be joined without a check: the value is empty, or unverified with exactly those bytes.
 func (s *Stored) AdmitsUnverified(set *StatementSet) bool {
-	return s.IsEmpty() || s.IsUnverified && s.Record.Sets[0].Members == set.Members && s.Record.Sets[0].Contains(set)
+	return s.IsEmpty() || s.IsUnverified && s.Record.Sets[0].Members == set.Members && s.Record.Sets[0].FindEqualStatements(set) == set.Members
 }
 
 // Authenticate makes the value the verified record that it stands for, and returns that. It calls
@@ -75,15 +76,15 @@ func (s *Stored) ComputeFingerprint(key *FingerprintKey) uint64 {
 	return computeKeyedHash(key, append(binary.LittleEndian.AppendUint64(input, fingerprint), s.Record.Sets[0].Signatures...))
 }
 
-// Contains reports whether s has each statement of other, with the same signature bytes.
-func (s *StatementSet) Contains(other *StatementSet) bool {
-	if s.Digest != other.Digest || other.Members&^s.Members != 0 {
-		return false
+// FindEqualStatements returns the members that have the same statement in s and other, with the same signature bytes.
+func (s *StatementSet) FindEqualStatements(other *StatementSet) (equal bitset.Set) {
+	if s.Digest != other.Digest {
+		return 0
 	}
-	for index := range other.Members.All() {
-		if !bytes.Equal(s.GetSignature(index), other.GetSignature(index)) {
-			return false
+	for index := range (s.Members & other.Members).All() {
+		if bytes.Equal(s.GetSignature(index), other.GetSignature(index)) {
+			equal |= bitset.Only(index)
 		}
 	}
-	return true
+	return equal
 }

@@ -171,6 +171,8 @@ func (c *Coordinator) mergeOwnRecord(o *operation, stored *record.Stored) *wire.
 	if c.mayStoreUnverified(o, stored) {
 		if o.treatment == precheck.Skip {
 			c.auditor.RecordUncheckedVote()
+		} else {
+			c.auditor.RecordSample(o.key)
 		}
 		return c.replica.MergeUnverified(o.epoch, c.buildOwnMerge(o), stored)
 	}
@@ -187,7 +189,7 @@ func (c *Coordinator) mergeOwnRecord(o *operation, stored *record.Stored) *wire.
 	isNewKey := stored.IsEmpty()
 	merged := c.replica.MergeRecord(o.epoch, c.buildOwnMerge(o), authentic)
 	if o.IsPrechecked && isNewKey && merged.Endorsed {
-		c.auditor.RecordVerifiedMark(o.epoch.ID)
+		c.auditor.RecordVerifiedMark(o.key)
 	}
 	return merged
 }

@@ -53,6 +53,7 @@ const (
 	SpacePlacements  // Round is the index of the entry that registered the epochs
 	SpaceOrphans     // keys of salvaged records whose epochs the registry log lacks
 	SpaceStatements  // recent statements that have no record
+	SpaceForgers     // identities that have sent an invalid signature as prechecked
 
 	// FirstMetadataSpace leaves room for later kinds of metadata.
 	FirstMetadataSpace uint32 = math.MaxUint32 - 255
@@ -62,7 +63,7 @@ const (
 // values and a second layout of registry entries, so a store of version 1 needs no conversion.
 // Version 3 adds the signer sets of marks, the table of disputes, the list of lost records, peers' revocations and SpaceStatements.
 // Version 4 moves the replica's state to a new key, with its trust and without reports.
-// Version 5 adds unverified records.
+// Version 5 adds unverified records and SpaceForgers.
 const formatVersion format = 5
 
 type format uint32

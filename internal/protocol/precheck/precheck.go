@@ -4,12 +4,11 @@
 package precheck
 
 import (
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/record"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/signature"
 	"github.com/wilhaven/qcmesh/internal/storage"
@@ -20,6 +19,9 @@ const (
 	SampleDivisor = 64
 	// DatingInterval is how far an epoch's last verified mark may precede its last unverified one. Retention dates epochs by verified marks.
 	DatingInterval = time.Minute
+	// MaxRoundLeadPerStripe, times an epoch's stripe count, is how far an unchecked round may exceed an authentic one.
+	// A recovering owner must copy each key up to its epoch's highest stored round before it votes on it.
+	MaxRoundLeadPerStripe = 64
 )
 
 // Treatment is what an owner does with a request's signatures.
@@ -34,11 +36,11 @@ const (
 	Skip
 )
 
-// Stats describes the prechecked requests since the verifier's start.
+// Stats describes the prechecked requests.
 type Stats struct {
-	// UncheckedVoteCount counts the endorsements without a check of the signatures.
+	// UncheckedVoteCount counts the endorsements without a check of the signatures since the verifier's start.
 	UncheckedVoteCount uint64
-	// ForgerCount is the number of identities that have sent an invalid signature as prechecked.
+	// ForgerCount is the number of identities that were caught in the last ForgerDuration.
 	ForgerCount int
 }
 
@@ -46,25 +48,27 @@ type Stats struct {
 type Auditor struct {
 	host     *host.Host
 	verifier signature.BatchVerifier
-	// forgers has at most one element per identity that the CA has issued.
-	forgers map[string]bool
-	// datedEpochs has the IDs of the epochs with a new verified mark in the interval from intervalStart.
-	datedEpochs        map[uint32]bool
+	forgers  *forgerList
+	// checkedRounds has, by ID, the epochs with a new verified mark in the interval from
+	// intervalStart, and the highest round of each that this owner has since checked and endorsed.
+	checkedRounds      map[uint32]uint64
 	intervalStart      time.Time
 	uncheckedVoteCount uint64
 }
 
-// NewAuditor returns an auditor that knows no forger.
+// NewAuditor loads the identities that earlier starts have caught.
 func NewAuditor(h *host.Host, verifier signature.BatchVerifier) *Auditor {
-	return &Auditor{host: h, verifier: verifier, forgers: make(map[string]bool), datedEpochs: make(map[uint32]bool)}
+	return &Auditor{host: h, verifier: verifier, forgers: loadForgerList(h), checkedRounds: make(map[uint32]uint64)}
 }
 
-// ChooseTreatment is for a prechecked request of client in the epoch with epochID.
-func (a *Auditor) ChooseTreatment(client string, epochID uint32) Treatment {
+// ChooseTreatment is for a prechecked request of client for round of epoch.
+func (a *Auditor) ChooseTreatment(client string, epoch *registry.Epoch, round uint64) Treatment {
 	a.advanceInterval()
-	switch {
-	case a.forgers[client], !a.datedEpochs[epochID]:
+	switch checkedRound, isDated := a.checkedRounds[epoch.ID]; {
+	case a.IsForger(client), !isDated:
 		return Verify
+	case round > checkedRound && round-checkedRound > MaxRoundLeadPerStripe*uint64(len(epoch.Stripes)):
+		return Sample
 	case a.host.Random.IntN(SampleDivisor) == 0:
 		return Sample
 	}
@@ -75,30 +79,37 @@ func (a *Auditor) ChooseTreatment(client string, epochID uint32) Treatment {
 func (a *Auditor) advanceInterval() {
 	if start := a.host.Now.Truncate(DatingInterval); !start.Equal(a.intervalStart) {
 		a.intervalStart = start
-		clear(a.datedEpochs)
+		clear(a.checkedRounds)
 	}
 }
 
-// RecordVerifiedMark notes that this owner has just written a new, verified mark in the epoch with epochID.
-func (a *Auditor) RecordVerifiedMark(epochID uint32) {
+// RecordVerifiedMark notes that this owner has just written a new, verified mark at key.
+func (a *Auditor) RecordVerifiedMark(key storage.Key) {
 	a.advanceInterval()
-	a.datedEpochs[epochID] = true
+	a.checkedRounds[key.Space] = max(a.checkedRounds[key.Space], key.Round)
+}
+
+// RecordSample notes that this owner has checked and endorsed a certificate at key.
+func (a *Auditor) RecordSample(key storage.Key) {
+	if checkedRound, isDated := a.checkedRounds[key.Space]; isDated {
+		a.checkedRounds[key.Space] = max(checkedRound, key.Round)
+	}
 }
 
 // RecordUncheckedVote counts toward Stats.
 func (a *Auditor) RecordUncheckedVote() { a.uncheckedVoteCount++ }
 
 // GetStats returns the current values.
-func (a *Auditor) GetStats() Stats { return Stats{a.uncheckedVoteCount, len(a.forgers)} }
+func (a *Auditor) GetStats() Stats { return Stats{a.uncheckedVoteCount, a.forgers.countClients()} }
 
-// IsForger reports whether ReportForgery has named client.
-func (a *Auditor) IsForger(client string) bool { return a.forgers[client] }
+// IsForger reports whether ReportForgery has named client in the last ForgerDuration.
+func (a *Auditor) IsForger(client string) bool { return a.forgers.hasClient(client) }
 
-// ReportForgery has all later requests of client checked.
+// ReportForgery has all requests of client checked for ForgerDuration.
 func (a *Auditor) ReportForgery(client string, key certificate.Key) {
-	if !a.forgers[client] {
-		a.forgers[strings.Clone(client)] = true
-		a.host.Logger.Warn("a client sent an invalid signature as prechecked; all of its requests are now checked",
+	if !a.IsForger(client) {
+		a.forgers.addClient(client)
+		a.host.Logger.Warn("a client sent an invalid signature as prechecked; all of its requests are checked for a day",
 			"client", client, "committee", key.Committee, "epoch", key.Epoch, "round", key.Round)
 	}
 }
@@ -110,13 +121,16 @@ func (a *Auditor) Authenticate(key storage.Key, stored *record.Stored, verified 
 		if epoch == nil || epoch.IsPruned(key.Round) {
 			return false
 		}
-		if slices.ContainsFunc(verified, func(known record.StatementSet) bool { return known.Contains(set) }) {
+		claims := []Claim{{Epoch: epoch, Round: key.Round, Set: set}}
+		for index := range verified {
+			claims[0].Verified |= verified[index].FindEqualStatements(set)
+		}
+		if claims[0].Verified == set.Members {
 			return true
 		}
-		isAuthentic := IsAuthentic(a.verifier, a.host.Genesis.Anchor.Mesh, epoch, key.Round, set)
-		if !isAuthentic {
+		if CheckClaims(a.verifier, a.host.Genesis.Anchor.Mesh, claims); !claims[0].IsAuthentic {
 			a.ReportForgery(stored.Record.Marks[0].Client, certificate.Key{Committee: epoch.Name, Epoch: epoch.Number, Round: key.Round})
 		}
-		return isAuthentic
+		return claims[0].IsAuthentic
 	})
 }

@@ -27,8 +27,6 @@ const (
 	// maxQueuedPerThread bounds the wait for a worker to a few milliseconds. Further certificates
 	// are left to the owners, so a process that is short of CPU sends no later than without prechecks.
 	maxQueuedPerThread = 64
-	// queuedPerWorker is the number of calls that may wait for each running worker before another starts.
-	queuedPerWorker = 0
 )
 
 // Shared is the Checker of all clients of the process, because they share its CPUs and memory.
@@ -114,7 +112,7 @@ func (c *Checker) enqueue(added request) (isQueued bool) {
 	if len(c.queue) >= maxQueuedPerThread*threadCount {
 		return false
 	}
-	if c.queue = append(c.queue, added); c.workerCount < threadCount && len(c.queue) > queuedPerWorker*c.workerCount {
+	if c.queue = append(c.queue, added); c.workerCount < threadCount {
 		c.workerCount++
 		go c.runWorker()
 	}

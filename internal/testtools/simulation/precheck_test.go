@@ -31,7 +31,7 @@ func (s *scenario) loadStored(n *node, key certificate.Key) *record.Stored {
 // dateEpoch has every reachable owner verify a certificate, after which it may skip checks.
 func (s *scenario) dateEpoch() {
 	dating := certificateX
-	dating.key.Round, dating.valid = 1000, selectSigners(1, 11)
+	dating.key.Round, dating.valid = 5000, selectSigners(1, 11)
 	s.requireReason(s.addPrecheckingService().submit(s.moveToUnusedRound(dating)), certificate.ReasonQuorumMet)
 	s.runFor(shortWait)
 }
@@ -240,6 +240,11 @@ func TestForgeriesOnNewRoundsStopBeingStored(t *testing.T) {
 			forgery.key.Round = 2000 + count
 			forger.submitOnce(forgery)
 			s.runFor(shortWait / 3)
+		}
+		s.runFor(longWait)
+		s.nodes[0].restartProcess()
+		if s.waitForRecovery(s.nodes[0]); !isCaught(s.nodes[0]) {
+			reportViolation("disk space", "a restart has cleared the forger")
 		}
 		s.dateEpoch()
 		uncheckedCount := s.countUncheckedVotes()

@@ -9,7 +9,7 @@ func init() {
 			{"model/record/stored.go", "if s.IsUnverified && !isAuthentic(&s.Record.Sets[0])", "if s.IsUnverified"},
 		}},
 		mutant{"precheck: statements compared without their signatures", []edit{
-			{"model/record/stored.go", "if !bytes.Equal(s.GetSignature(index), ", "if false && !bytes.Equal(s.GetSignature(index), "},
+			{"model/record/stored.go", "if bytes.Equal(s.GetSignature(index), ", "if true || bytes.Equal(s.GetSignature(index), "},
 		}},
 		mutant{"precheck: a fingerprint without the signatures", []edit{
 			{"model/record/stored.go", "s.Record.Sets[0].Signatures...", "0"},
@@ -45,11 +45,14 @@ func init() {
 			{"protocol/precheck/precheck.go", "IntN(SampleDivisor) == 0", "IntN(SampleDivisor) < 0"},
 		}},
 		mutant{"precheck: a forger that is trusted again", []edit{
-			{"protocol/precheck/precheck.go", "case a.forgers[client], ", "case "},
+			{"protocol/precheck/precheck.go", "case a.IsForger(client), ", "case "},
 			{"protocol/coordinator/precheck.go", " || c.auditor.IsForger(o.Client)", ""},
 		}},
+		mutant{"precheck: a forger that a restart forgets", []edit{
+			{"protocol/precheck/forgers.go", "l.byClient[loaded.client] = loaded", ""},
+		}},
 		mutant{"precheck: an epoch that is dated only once", []edit{
-			{"protocol/precheck/precheck.go", "clear(a.datedEpochs)", ""},
+			{"protocol/precheck/precheck.go", "clear(a.checkedRounds)", ""},
 		}},
 		mutant{"precheck: a verified copy that replaces no unverified record", []edit{
 			{"protocol/replica/merge.go", "isChanged || wasUnverified && ", "isChanged || false && wasUnverified && "},
@@ -59,8 +62,11 @@ func init() {
 		mutant{"precheck: a forged orphan as a sample of its epoch", []edit{
 			{"protocol/registrylog/salvage.go", " && !orphan.IsUnverified && ", " && "},
 		}},
+		mutant{"precheck: an unchecked round of any size", []edit{
+			{"protocol/precheck/precheck.go", "case round > checkedRound && ", "case false && round > checkedRound && "},
+		}},
 		mutant{"precheck: a sample that is stored as verified", []edit{
-			{"protocol/precheck/precheck.go", "return Sample", "return Verify"},
+			{"protocol/precheck/precheck.go", "== 0:\n\t\treturn Sample", "== 0:\n\t\treturn Verify"},
 		}},
 	)
 }
