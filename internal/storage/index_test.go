@@ -313,6 +313,26 @@ func (s *datedStore) countReadsOfNewKeys(generateKey func() Key) float64 {
 }
 
 // A group has a random share of each epoch's consecutive rounds.
+func TestOldKeyCostsTwoReadsAfterRewritesInEveryLaterPartition(t *testing.T) {
+	t.Parallel()
+	const keyCount = 2000
+	store := newDatedStore(t, partitionLimits)
+	for round := range uint64(keyCount) {
+		store.putKey(Key{Round: round}, 700)
+	}
+	for round := range uint64(12_000) {
+		if store.putKey(Key{Space: 1, Round: round}, 700); round%300 == 0 {
+			store.putKey(Key{Round: mixBits(round) % keyCount}, 700)
+		}
+	}
+	store.settleIndex()
+	store.reopen()
+	maps.DeleteFunc(store.versions, func(key Key, _ []uint64) bool { return key.Space != 0 })
+	if count, _ := store.fileSystem.measureReads(store.requireLatestValues); float64(count) > 2.05*keyCount {
+		t.Errorf("%d keys cost %d reads, expected two each", keyCount, count)
+	}
+}
+
 func TestOldKeyCostsTwoReads(t *testing.T) {
 	t.Parallel()
 	thresholds, random := partitionLimits, rand.New(rand.NewPCG(1, 6))

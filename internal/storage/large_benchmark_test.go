@@ -66,8 +66,10 @@ type largeStore struct {
 
 const (
 	dailySpaceCount = 2000
-	// One record in rewriteInterval replaces an old one, as after a re-check. One in permanentInterval is never pruned, like a registry entry.
+	// One record in rewriteInterval replaces a recent one, as after a re-check. One in permanentInterval is never pruned, like a registry entry.
 	rewriteInterval, permanentInterval = 100, 10_000
+	// dailyRecheckCount records of earlier days are replaced too. A node does that once per epoch and day, or week.
+	dailyRecheckCount = 4000
 	// minProbeDuration gives a p99 over thousands of commits.
 	minProbeDuration = 4 * time.Second
 )
@@ -174,8 +176,14 @@ func (s *largeStore) fillStore() {
 		littleEndian.PutUint64(value, uint64(day+1))
 		for index := range s.dailyCount {
 			s.Put(s.getKey(day, index), 1, value)
-			if day > 0 && index%rewriteInterval == 0 {
+			if index%rewriteInterval == 0 {
+				s.Put(s.getKey(day, max(index-rand.N(10_000), 0)), 2, value)
+			}
+			if step := s.dailyCount / dailyRecheckCount; day > 0 && index%step == 0 {
 				s.Put(s.getKey(rand.N(day), rand.N(s.dailyCount)), 2, value)
+			}
+			if day == s.dayCount-2 && index < dailySpaceCount {
+				s.Put(Key{Space: s.getKey(day, index).Space, Round: math.MaxUint64}, 1, value)
 			}
 			if index%permanentInterval == 0 {
 				s.Put(Key{Space: math.MaxUint32, Round: uint64(day*s.dailyCount + index)}, 0, value)
@@ -185,11 +193,16 @@ func (s *largeStore) fillStore() {
 			}
 		}
 	}
+	s.finishMerges()
+	s.closeStore()
+}
+
+func (s *largeStore) finishMerges() {
+	s.Put(Key{Space: math.MaxUint32}, 1, make([]byte, 8))
 	require.NoError(s.b, s.rotateAndFlush())
 	for len(s.selectMergeInputs()) > 0 {
 		time.Sleep(10 * time.Millisecond)
 	}
-	s.closeStore()
 }
 
 func (s *largeStore) requireKey(key Key, isExpected bool) {
@@ -204,12 +217,8 @@ func (s *largeStore) measureLookups() {
 	s.measureStep("old key, cold", 200, getOldKey)
 	s.measureStep("new key", 2000, getNewKey)
 	if !s.hasRandomRounds {
-		for index := range dailySpaceCount {
-			s.Put(Key{Space: s.getKey(s.dayCount-1, index).Space, Round: math.MaxUint64}, 1, make([]byte, s.valueLength))
-		}
-		require.NoError(s.b, s.rotateAndFlush())
-		s.measureStep("new key after an enormous round", 2000, getNewKey)
-		s.measureStep("recent key after an enormous round", 200, func() { s.requireKey(s.getKey(s.dayCount-1, rand.N(s.dailyCount)), true) })
+		s.measureStep("new key below an enormous round", 2000, func() { s.requireKey(s.getKey(s.dayCount-2, 2*s.dailyCount+rand.N(s.dailyCount)), false) })
+		s.measureStep("old key below an enormous round", 200, func() { s.requireKey(s.getKey(s.dayCount-2, rand.N(s.dailyCount)), true) })
 	} else {
 		for s.manifest.Load().listGroups(&s.thresholds)[0][0].groupFilter.Load() == nil || len(s.compactorSignal) > 0 {
 			for range 5000 {
@@ -266,6 +275,7 @@ func (s *largeStore) measureSteps() {
 		s.measureSalvage("salvage of a segment's sector, cold", func(m *manifest) string { return m.segments[len(m.segments)/3].getName() })
 		s.measureSalvage("salvage of a partition's run, cold", func(m *manifest) string { return m.runs[0].getName() })
 		require.NoError(s.b, s.ReleaseJournal())
+		s.finishMerges()
 		s.measurePrunes()
 	}
 	s.closeStore()

@@ -78,6 +78,7 @@ func (w *runWriter) extendFooter(format leafFormat) {
 			spaces = append(spaces, spaceRow{space: next.space, lowest: next.round, times: w.times[next.space]})
 		}
 		last := &spaces[len(spaces)-1]
+		last.rounds |= newRoundFilter(next.round)
 		last.frontier, last.endRank = last.join(newFrontier(next.round)), w.run.entryCount+i+1
 	}
 	w.run.spaces, w.run.spaceCount = spaces, len(spaces)

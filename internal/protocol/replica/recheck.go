@@ -14,13 +14,15 @@ const (
 	// maxHourlyRecheckCount in an hour, times are rounded up to the hour. Beyond as many more, they are rounded up to the day.
 	maxPreciseRecheckCount = 64
 	maxHourlyRecheckCount  = 4096
+	dayDuration            = 24 * time.Hour
+	weekDuration           = 7 * dayDuration
 )
 
 // recheckRecorder selects the re-checks that retention must know about. Retention needs only
 // each epoch's last use, so at most one re-check per epoch and interval causes a write.
 type recheckRecorder struct {
-	clocks            peerClocks
-	second, hour, day recheckInterval
+	clocks                  peerClocks
+	second, hour, day, week recheckInterval
 }
 
 type recheckInterval struct {
@@ -38,15 +40,21 @@ func (i *recheckInterval) advanceTo(now time.Time, resolution time.Duration) {
 	}
 }
 
-// selectInterval returns the shortest interval around now that has the epoch with id, or has room for it.
-func (c *recheckRecorder) selectInterval(id uint32, now time.Time) *recheckInterval {
+// selectInterval returns the shortest interval around now that has the epoch with id, or has room for it. An old record
+// takes the longest one within its age, because each of its versions also costs index memory, and reads of its epoch's other keys.
+func (c *recheckRecorder) selectInterval(id uint32, age time.Duration, now time.Time) *recheckInterval {
 	c.second.advanceTo(now, recheckResolution)
 	c.hour.advanceTo(now, time.Hour)
-	c.day.advanceTo(now, 24*time.Hour)
+	c.day.advanceTo(now, dayDuration)
+	c.week.advanceTo(now, weekDuration)
 	switch {
 	case c.second.isRecorded[id]:
 		return &c.second
-	case len(c.second.isRecorded) < maxPreciseRecheckCount && c.hour.preciseCount < maxHourlyRecheckCount:
+	case age >= weekDuration:
+		return &c.week
+	case age >= dayDuration:
+		return &c.day
+	case age < time.Hour && len(c.second.isRecorded) < maxPreciseRecheckCount && c.hour.preciseCount < maxHourlyRecheckCount:
 		c.hour.preciseCount++
 		return &c.second
 	case c.hour.isRecorded[id] || len(c.hour.isRecorded) < maxHourlyRecheckCount && !c.day.isRecorded[id]:
@@ -62,7 +70,11 @@ func (c *recheckRecorder) recordRecheck(epoch *registry.Epoch, stored *record.Re
 	if uint64(now.UnixMilli()) < stored.GetLatestUnixMilli()+uint64(recheckResolution.Milliseconds()) {
 		return false
 	}
-	interval := c.selectInterval(epoch.ID, now)
+	var age time.Duration
+	if len(stored.Marks) > 0 && stored.Marks[0].UnixMilli > 0 {
+		age = now.Sub(time.UnixMilli(int64(stored.Marks[0].UnixMilli)))
+	}
+	interval := c.selectInterval(epoch.ID, age, now)
 	if interval.isRecorded[epoch.ID] {
 		return false
 	}

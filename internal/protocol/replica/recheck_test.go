@@ -74,6 +74,20 @@ func TestRechecksOfManyOldKeysAreRarelyWritten(t *testing.T) {
 	}
 }
 
+func TestRecheckOfAnOldRecordIsRoundedUpByAtMostItsAge(t *testing.T) {
+	epoch, now := buildLogWithTwoEpochs(t).FindEpoch("eur", 1), time.Unix(1e9, 0).Truncate(weekDuration)
+	for age, expected := range map[time.Duration]time.Duration{
+		time.Hour - time.Second: time.Second, time.Hour: time.Hour, dayDuration: dayDuration, 60 * dayDuration: weekDuration,
+	} {
+		var recorder recheckRecorder
+		marks := []record.Mark{{Members: 1, UnixMilli: uint64(now.Add(-age).UnixMilli())}}
+		first, second := record.Record{Marks: marks}, record.Record{Marks: marks}
+		recorder.recordRecheck(epoch, &first, now)
+		require.Equal(t, "recorded time", int64(first.RecheckUnixMilli), now.Add(expected).UnixMilli())
+		require.Equal(t, "a second write in the interval", recorder.recordRecheck(epoch, &second, now.Add(expected-time.Millisecond)), false)
+	}
+}
+
 func TestOneWrongClockChangesNoRecheckTime(t *testing.T) {
 	const offset = 20 * 24 * time.Hour
 	log, start := buildLogWithTwoEpochs(t), time.Unix(1e9, 0)
