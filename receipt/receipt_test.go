@@ -28,7 +28,7 @@ func TestBothImplementationsApplyTheMajorityRules(t *testing.T) {
 	rotatedCA, secondPath := newCA(t)
 	foreignCA, _ := newCA(t)
 	caPath := meshtest.WriteFile(t, "ca.pem", string(readFile(t, firstPath))+string(readFile(t, secondPath)))
-	issuer := legacyCA.WithReplicas(5)
+	issuer := legacyCA.WithLayout(topology.Layout{Replicas: 5})
 	changeMajority := func(change func(*draft)) *draft {
 		d := newDraft(issuer, 5, 5, 7, 9)
 		change(d)
@@ -42,7 +42,7 @@ func TestBothImplementationsApplyTheMajorityRules(t *testing.T) {
 	cases := []ruleCase{
 		{"majority", newDraft(issuer, 5, 5, 7, 9), ""},
 		{"all owners", newDraft(issuer, 5, 0, 1, 2, 3, 4), ""},
-		{"certified group of one", newDraft(legacyCA.WithReplicas(1), 1, 3), ""},
+		{"certified group of one", newDraft(legacyCA.WithLayout(topology.Layout{Replicas: 1}), 1, 3), ""},
 		{"certificates of the first release", newDraft(legacyCA, 5, 0, 1, 2), ""},
 		{"two CAs", changeMajority(func(d *draft) { d.issuers[1] = rotatedCA }), ""},
 		{"certificate has expired since", changeMajority(func(d *draft) {
@@ -59,11 +59,11 @@ func TestBothImplementationsApplyTheMajorityRules(t *testing.T) {
 		{"late vote of an isolated owner", bindVotes(time.Minute, isolated, connected, connected), "node-5 was isolated"},
 		{"no votes", newDraft(issuer, 5), "no votes"},
 		{"minority", newDraft(issuer, 5, 0, 1), "has 2 votes, expected at least 3"},
-		{"half of an even group", newDraft(legacyCA.WithReplicas(6), 6, 0, 1, 2), "has 3 votes, expected at least 4"},
+		{"half of an even group", newDraft(legacyCA.WithLayout(topology.Layout{Replicas: 6}), 6, 0, 1, 2), "has 3 votes, expected at least 4"},
 		{"one node claims a group of one", newDraft(issuer, 1, 0), "replicas is 1, but the certificate states 5"},
 		{"one old certificate claims a group of one", newDraft(legacyCA, 1, 0), "1 votes cannot prove that it is 1"},
 		{"two old certificates claim a group of three", newDraft(legacyCA, 3, 0, 1), "2 votes cannot prove that it is 3"},
-		{"three of seven claim a group of five", newDraft(legacyCA.WithReplicas(7), 5, 0, 1, 2), "the certificate states 7"},
+		{"three of seven claim a group of five", newDraft(legacyCA.WithLayout(topology.Layout{Replicas: 7}), 5, 0, 1, 2), "the certificate states 7"},
 		{"two groups", newDraft(issuer, 5, 3, 4, 5), "is in group 1"},
 		{"two keys of one node", func() *draft { d := newDraft(issuer, 5, 0, 1, 1); replaceKey(d, 2); return d }(), "node-1 has two votes"},
 		{"one node signs for another", changeMajority(func(d *draft) { d.subjects[1] = d.subjects[0] }), "the certificate is that of node-5"},
@@ -89,7 +89,7 @@ func TestBothImplementationsApplyTheMajorityRules(t *testing.T) {
 
 func TestBothImplementationsApplyTheRulesOfVersion2(t *testing.T) {
 	legacyCA, caPath := newCA(t)
-	fiveCA, sixCA, grownCA := legacyCA.WithReplicas(5), legacyCA.WithReplicas(6), legacyCA.WithReplicas(6)
+	fiveCA, sixCA, grownCA := legacyCA.WithLayout(topology.Layout{Replicas: 5}), legacyCA.WithLayout(topology.Layout{Replicas: 6}), legacyCA.WithLayout(topology.Layout{Replicas: 6})
 	grownCA.AddedOwnerCount = 1
 	const addedToGroup1 = 5*topology.AddedOwnerIDStride + 1
 	changeDraft := func(d *draft, change func(*draft)) *draft {

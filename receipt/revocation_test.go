@@ -22,7 +22,7 @@ type voter struct {
 func checkVoters(t *testing.T, voters ...voter) error {
 	t.Helper()
 	issuer, caPath := newCA(t)
-	d, start := newDraft(issuer.WithReplicas(6), 6, 0, 1, 2, 3), time.Now().Add(24*time.Hour).Truncate(time.Second)
+	d, start := newDraft(issuer.WithLayout(topology.Layout{Replicas: 6}), 6, 0, 1, 2, 3), time.Now().Add(24*time.Hour).Truncate(time.Second)
 	file := credentials.RevokedNodes{
 		FormatVersion: 1, MinKeyGenerations: map[string]topology.KeyGeneration{},
 		RemovalTimes: map[string]map[topology.KeyGeneration]time.Time{}, ClockLeadsMs: map[string]map[topology.KeyGeneration]int64{},

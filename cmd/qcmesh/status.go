@@ -74,8 +74,8 @@ func printStatus(w io.Writer, status *admin.Status) {
 		if group.MinFreeDiskBytes != nil {
 			freeDisk = fmt.Sprintf("%.1f GiB", float64(*group.MinFreeDiskBytes)/(1<<30))
 		}
-		fmt.Fprintf(w, "%d\t%s to %s\t%s\t%d/%d\t%s\t%d\n",
-			group.ID, group.Nodes[0].ID, group.Nodes[len(group.Nodes)-1].ID, group.Health, group.ReadyCount, len(group.Nodes), freeDisk, group.ToleratedFailureCount)
+		fmt.Fprintf(w, "%d\t%s\t%s\t%d/%d\t%s\t%d\n",
+			group.ID, formatOwners(group.Nodes), group.Health, group.ReadyCount, len(group.Nodes), freeDisk, group.ToleratedFailureCount)
 	}
 	fmt.Fprintln(w)
 	for _, group := range status.Groups {
@@ -118,4 +118,13 @@ func printStatus(w io.Writer, status *admin.Status) {
 	fmt.Fprintf(w, "Registry:\t%s, %d entries\n", status.Registry, status.RegistrySize)
 	fmt.Fprintf(w, "Evidence:\t%d stored, %d pending\n", status.StoredEvidenceCount, status.PendingEvidenceCount)
 	printRegistrySummary(w, status.RegistrySummary)
+}
+
+// formatOwners returns the range of a group's IDs, and its added owner.
+func formatOwners(nodes []admin.NodeStatus) string {
+	last := nodes[len(nodes)-1].ID
+	if id, _ := topology.ParseNodeID(last); id.IsAdded() {
+		return formatOwners(nodes[:len(nodes)-1]) + ", " + last
+	}
+	return nodes[0].ID + " to " + last
 }

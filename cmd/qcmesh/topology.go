@@ -16,7 +16,7 @@ import (
 
 func newTopologyCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "topology", Short: "Show the groups and their nodes, or change them", Args: cobra.NoArgs}
-	command.AddCommand(newAddCommand(global), newActivateCommand(global), newReplaceCommand(global), newDrainCommand(global), newRetireCommand(global))
+	command.AddCommand(newAddCommand(global), newActivateCommand(global), newGrowCommand(global), newReplaceCommand(global), newDrainCommand(global), newRetireCommand(global))
 	return global.bindRegistryAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
 		result, err := mesh.DescribeTopology(ctx)
 		if err != nil {
@@ -57,21 +57,51 @@ func newAddCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "add --nodes N", Short: "Create the nodes of new groups", Args: cobra.NoArgs}
 	addQuorumFlag(command)
 	nodeCount := command.Flags().Int("nodes", 0, "number of new nodes, a multiple of the replica count")
-	hostsPath := command.Flags().String("hosts", "", "`file` with one \"host [site]\" per line (default the current hosts)")
+	readHosts := addHostsFlag(command)
 	requireFlags(command, "nodes")
-	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) (err error) {
-		var hosts []meshdirectory.Host
-		if *hostsPath != "" {
-			hosts, err = meshdirectory.ReadHosts(*hostsPath)
-			if err != nil {
-				return err
-			}
+	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
+		hosts, err := readHosts()
+		if err != nil {
+			return err
 		}
 		change, err := mesh.AddNodes(ctx, *nodeCount, hosts)
 		if err != nil {
 			return err
 		}
 		return global.printTopologyChange(change, "Copy each to its host and start it, then run `qcmesh topology activate`.")
+	})
+}
+
+// addHostsFlag returns a function that reads the hosts for new nodes, or returns none without the flag.
+func addHostsFlag(command *cobra.Command) func() ([]meshdirectory.Host, error) {
+	path := command.Flags().String("hosts", "", "`file` with one \"host [site]\" per line (default the current hosts)")
+	return func() ([]meshdirectory.Host, error) {
+		if *path == "" {
+			return nil, nil
+		}
+		return meshdirectory.ReadHosts(*path)
+	}
+}
+
+func newGrowCommand(global *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "grow", Short: "Extend every group from five owners to six, or continue to", Args: cobra.NoArgs}
+	addAdoptFlag(command)
+	readHosts := addHostsFlag(command)
+	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
+		hosts, err := readHosts()
+		if err != nil {
+			return err
+		}
+		result, err := mesh.GrowGroups(ctx, hosts)
+		if err != nil {
+			return err
+		}
+		printWarnings(result.Warnings)
+		return global.printResult(result, func(w io.Writer) {
+			fmt.Fprintf(w, "Every group has %d owners, and tolerates one silent rollback. The added owners are:\n", result.Replicas)
+			printNodes(w, result.Nodes)
+			fmt.Fprintln(w, "Write Prometheus's targets again, and back up admin/.")
+		})
 	})
 }
 
@@ -120,8 +150,8 @@ func newReplaceCommand(global *globalOptions) *cobra.Command {
 				return err
 			}
 		}
-		plan := func(addresses []topology.Address) ([]meshdirectory.Replacement, error) {
-			return domain.PlanReplacements(addresses, hosts)
+		plan := func(book *topology.AddressBook) ([]meshdirectory.Replacement, error) {
+			return domain.PlanReplacements(book, hosts)
 		}
 		nextStep := "Copy each to its host and start it. A node copies its group's records before it answers."
 		if len(arguments) > 0 {
@@ -129,7 +159,7 @@ func newReplaceCommand(global *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			plan = func([]topology.Address) ([]meshdirectory.Replacement, error) {
+			plan = func(*topology.AddressBook) ([]meshdirectory.Replacement, error) {
 				return []meshdirectory.Replacement{{Node: id, Host: host}}, nil
 			}
 			nextStep = "Copy it to its host and start it. It copies its group's records before it answers."

@@ -82,7 +82,7 @@ func (o *upOptions) prepareNodes(command *cobra.Command) ([]topology.NodeID, err
 		return nil, err
 	}
 	for name, actual := range map[string]any{
-		"nodes": len(config.AddressBook.Nodes), "replicas": config.Genesis.Replicas, "mesh": config.Genesis.Anchor.Mesh, "base-port": config.BasePort,
+		"nodes": len(config.AddressBook.ListMembers()), "replicas": config.AddressBook.GetLayout(config.Genesis.Replicas).Replicas, "mesh": config.Genesis.Anchor.Mesh, "base-port": config.BasePort,
 	} {
 		if flag := command.Flag(name); flag.Changed && flag.Value.String() != fmt.Sprint(actual) {
 			return nil, fmt.Errorf("--%s is %s, but the mesh in %s has %v; omit the flag or choose another --directory", name, flag.Value, o.directory, actual)

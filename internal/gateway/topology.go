@@ -107,7 +107,7 @@ func (r *reader) fetchTopology() error {
 func (r *reader) joinTopology(response *qcmeshv1.GetTopologyResponse) {
 	nodes := make([]clientwire.Node, len(response.Nodes))
 	for index, node := range response.Nodes {
-		nodes[index] = clientwire.Node{ID: topology.NodeID(index), Endpoint: node.Endpoint, MinKeyGeneration: topology.KeyGeneration(node.MinKeyGeneration)}
+		nodes[index] = clientwire.Node{ID: getNodeID(response, index), Endpoint: node.Endpoint, MinKeyGeneration: topology.KeyGeneration(node.MinKeyGeneration)}
 		if slices.Contains(response.RetiredGroups, node.Group) {
 			nodes[index].Endpoint = "" // the response has an endpoint of group 0 in its stead
 		}
@@ -116,6 +116,14 @@ func (r *reader) joinTopology(response *qcmeshv1.GetTopologyResponse) {
 	if response.AddressBookVersion >= r.topology.Load().GetAddressBookVersion() {
 		r.topology.Store(response)
 	}
+}
+
+// getNodeID returns the ID of the node at index of response.Nodes, which are in the order of groups and slots.
+func getNodeID(response *qcmeshv1.GetTopologyResponse, index int) topology.NodeID {
+	if layout := topology.GrownLayout; response.GrowthStep >= uint32(topology.GrowthCounted) {
+		return layout.Owner(topology.GroupID(index/layout.Replicas), index%layout.Replicas)
+	}
+	return topology.NodeID(index)
 }
 
 func (r *reader) listGroups() [][]string { return slices.Collect(maps.Values(r.getOwnersByGroup())) }
@@ -127,7 +135,7 @@ func (r *reader) getOwnersByGroup() map[uint32][]string {
 	newer, groups := r.http.Directory.GetEndpoints(known.GetAddressBookVersion()), make(map[uint32][]string)
 	for index, node := range known.GetNodes() {
 		if !slices.Contains(known.RetiredGroups, node.Group) {
-			groups[node.Group] = append(groups[node.Group], cmp.Or(newer[topology.NodeID(index)], node.Endpoint))
+			groups[node.Group] = append(groups[node.Group], cmp.Or(newer[getNodeID(known, index)], node.Endpoint))
 		}
 	}
 	return groups

@@ -23,7 +23,7 @@ type forwarder struct {
 }
 
 func (s *server) newForwarder() *forwarder {
-	directory, tlsConfig := collector.NewDirectory(nil, s.layout.Replicas), s.config.Credentials.ClientConfig()
+	directory, tlsConfig := collector.NewDirectory(nil, s.config.Genesis.Replicas), s.config.Credentials.ClientConfig()
 	return &forwarder{directory: directory, Router: router.New(router.Config{
 		TLS: s.loop.GetNodeRevocations().RestrictConfig(tlsConfig), Directory: directory, Roots: router.NewRoots(tlsConfig.RootCAs, s.config.Credentials.LoadRoots, receipt.NewChecker),
 	})}
@@ -37,7 +37,7 @@ func (v *verification) Redirect(group topology.GroupID, arrival time.Time) {
 	log := s.loop.GetVerifier().Log
 	if book := log.GetAddressBook(); book != f.addressBook || log.CountPeerRevocations() != f.peerRevocationCount {
 		f.addressBook, f.peerRevocationCount = book, log.CountPeerRevocations()
-		f.directory.SetNodes(book.Version, voter.ListKnownNodes(log, 0, len(book.Nodes)))
+		f.directory.SetNodes(book.Version, voter.ListKnownNodes(log, book.ListMembers()))
 	}
 	account := s.policy.GetAccount(v.Client)
 	if !account.Acquire(admission.Forwards, 1) {

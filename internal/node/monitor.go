@@ -72,7 +72,7 @@ func (m *monitor) logHoldChanges() {
 // requireOwnHosts makes the node's credentials reject a certificate that is not valid
 // for the addresses at which clients and peers dial it.
 func requireOwnHosts(config *config.Node) {
-	address := config.AddressBook.Nodes[config.ID]
+	address := config.AddressBook.Find(config.ID)
 	// An address without a port gives an empty host, for which no certificate is valid.
 	apiHost, _, _ := net.SplitHostPort(address.API)
 	peerHost, _, _ := net.SplitHostPort(address.Peer)

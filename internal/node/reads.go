@@ -39,8 +39,8 @@ func (s *server) GetRecord(ctx context.Context, request *qcmeshv1.GetRecordReque
 		return nil, err
 	}
 	response := &qcmeshv1.GetRecordResponse{HistoryIncomplete: view.HistoryIncomplete}
-	for slot := range s.layout.Replicas {
-		response.Owners = append(response.Owners, s.layout.Owner(view.Group, slot).String())
+	for _, owner := range s.loop.GetAddressBook().GetLayout(s.config.Genesis.Replicas).ListOwners(view.Group) {
+		response.Owners = append(response.Owners, owner.String())
 	}
 	for _, set := range view.Sets {
 		for index := range set.Members.All() {

@@ -97,7 +97,7 @@ type logPage struct {
 }
 
 func (s *server) saveLoggedEntries(ctx context.Context) error {
-	if s.layout.Group(s.config.ID) != topology.RegistryGroup {
+	if s.config.GetGroup() != topology.RegistryGroup {
 		return nil
 	}
 	directory := s.config.GetReceivedUpdatesDirectory()

@@ -33,7 +33,7 @@ type summaryCache struct {
 // summarizeRegistry returns a message that the caller must not modify. Every node has the
 // same log, so the nodes outside the registry group are spared the work, and return nil.
 func (s *server) summarizeRegistry() (*qcmeshv1.RegistrySummary, error) {
-	if s.layout.Group(s.config.ID) != topology.RegistryGroup {
+	if s.config.GetGroup() != topology.RegistryGroup {
 		return nil, nil
 	}
 	cache := &s.summaryCache

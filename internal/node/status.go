@@ -13,7 +13,6 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/api"
 	"github.com/wilhaven/qcmesh/internal/protocol"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
@@ -33,6 +32,9 @@ func (s *server) GetStatus(ctx context.Context, request *qcmeshv1.GetStatusReque
 		status := describeVerifier(v)
 		if status.Ready && s.loop.IsDiskStalled() {
 			status.Ready, status.WaitingFor = false, "a write to its data directory or anchor, whose file system is frozen or stalled"
+		}
+		if status.Ready && v.Recovery.IsGrowthRecoveryDue() {
+			status.Ready, status.WaitingFor = false, "a recovery, which `qcmesh topology grow` requires"
 		}
 		if status.UnresponsivePeers = unresponsivePeers; !request.GetProbePeers() {
 			status.UnresponsivePeers = s.loop.ListUnresponsivePeers()
@@ -132,7 +134,7 @@ func listAwaitedGroups(v *protocol.Verifier) (groups []uint32) {
 
 func listKeyRevocations(v *protocol.Verifier) []*qcmeshv1.KeyRevocation {
 	var revocations []*qcmeshv1.KeyRevocation
-	for node := range topology.NodeID(len(v.Log.GetAddressBook().Nodes)) {
+	for node := range v.Log.GetAddressBook().All() {
 		if keys := v.Log.GetKeys(node); keys.MinGeneration > 0 {
 			revocations = append(revocations, &qcmeshv1.KeyRevocation{
 				NodeId: node.String(), MinKeyGeneration: uint64(keys.MinGeneration), AwaitsReplacement: keys.AwaitsReplacement,

@@ -72,22 +72,23 @@ func (s *server) readAllPlacements(ctx context.Context, offset uint32) (*qcmeshv
 
 func (s *server) describeNodes() *qcmeshv1.GetTopologyResponse {
 	book := s.loop.GetAddressBook()
+	layout := book.GetLayout(s.config.Genesis.Replicas)
 	response := &qcmeshv1.GetTopologyResponse{
-		Mesh: s.config.Genesis.Anchor.Mesh, Replicas: uint32(s.layout.Replicas), AddressBookVersion: book.Version,
+		Mesh: s.config.Genesis.Anchor.Mesh, Replicas: uint32(layout.Replicas), AddressBookVersion: book.Version, GrowthStep: uint32(book.Growth),
 	}
-	for index, address := range book.Nodes {
-		node := topology.NodeID(index)
+	for _, node := range book.ListMembers() {
+		address := book.Find(node)
 		if address.IsRetired() {
 			// Callers find owners by index, and may have placements that name the retired group, so
 			// its nodes stay in the list. All of its epochs are pruned, and any verifier answers for
 			// those, so the nodes get the addresses of group 0.
-			address = book.Nodes[s.layout.Slot(node)]
-			if s.layout.Slot(node) == 0 {
-				response.RetiredGroups = append(response.RetiredGroups, uint32(s.layout.Group(node)))
+			address = book.Find(layout.Owner(topology.RegistryGroup, layout.Slot(node)))
+			if layout.Slot(node) == 0 {
+				response.RetiredGroups = append(response.RetiredGroups, uint32(layout.Group(node)))
 			}
 		}
 		response.Nodes = append(response.Nodes, &qcmeshv1.Node{
-			Id: node.String(), Endpoint: address.API, Group: uint32(s.layout.Group(node)), Site: address.Site,
+			Id: node.String(), Endpoint: address.API, Group: uint32(layout.Group(node)), Site: address.Site,
 			MinKeyGeneration: uint64(s.loop.GetNodeRevocations().GetMinGeneration(node.String())),
 		})
 	}

@@ -55,5 +55,5 @@ func (v *Verifier) stopIfRevoked() {
 	}
 	v.Fail(revokedError{fmt.Errorf("%s has moved to %s with key generation %d, and the key of generation %d in this directory is revoked; "+
 		"start the directory that `qcmesh topology replace` wrote",
-		v.ID, v.Log.GetAddressBook().Nodes[v.ID].Peer, keys.MinGeneration, v.key.Generation)})
+		v.ID, v.Log.GetAddressBook().Find(v.ID).Peer, keys.MinGeneration, v.key.Generation)})
 }

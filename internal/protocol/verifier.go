@@ -169,7 +169,8 @@ func (v *Verifier) handleVerifiedMessage(from host.Peer, encoded wire.Encoded) {
 		v.answerChallenge(from, m)
 		return
 	}
-	if v.isUnlisted(from) {
+	// A node that takes three replies for a quorum must get none from a group of six. The address book updates it.
+	if v.isUnlisted(from) || wire.HasAddedOwner(encoded) != v.Layout.HasAddedOwner {
 		v.Log.HandleUnlisted(from, message)
 		return
 	}

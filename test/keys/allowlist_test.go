@@ -47,7 +47,7 @@ func TestKeyAboveTheMinimumOfABookWithoutHashesStaysAPeer(t *testing.T) {
 	}
 	recoveryKey, err := credentials.ReadPrivateKey[ed25519.PrivateKey](meshdirectory.GetInitialRecoveryKeyPath(mesh.Directory))
 	require.NoError(t, err)
-	require.NoError(t, loaded.RotateAuthority(recoveryKey, recoveryKey, meshdirectory.Rotation{Nodes: addresses}))
+	require.NoError(t, loaded.RotateAuthority(recoveryKey, recoveryKey, meshdirectory.Rotation{Book: topology.AddressBook{Nodes: addresses}}))
 	mesh.StartNodes(nodes...)
 	mesh.RunCommand(exitSuccess, "topology", "activate")
 	require.Equal(t, "keys of node-4", backup{t: t, directory: mesh.Directory}.readKeys(4), topology.KeyState{Hash: listedHash})

@@ -18,7 +18,7 @@ func TestOneCommandChecksOrReplacesAHostOrASite(t *testing.T) {
 	}
 	mesh := meshtest.StartMeshWith(t, meshdirectory.Options{NodeCount: 12, Hosts: hosts, AnchorDirectory: t.TempDir()})
 	selectNodes := func(domain meshdirectory.FailureDomain) []topology.NodeID {
-		ids, err := domain.SelectNodes(mesh.LoadNode(0).AddressBook.Nodes)
+		ids, err := domain.SelectNodes(&mesh.LoadNode(0).AddressBook)
 		meshtest.RequireNoError(t, err)
 		return ids
 	}

@@ -52,9 +52,10 @@ func (s *ReadSet) AddActive() {
 // A trusted majority always suffices. In a group of even size, a trusted half also intersects every majority. But one of that
 // half may be superseded or silent, so the recovery then reads one owner more than a majority, none of them replaced.
 // A group of two has no further owner, and could never replace a disk. Its active owner suffices.
+// While a group grows, a write may be on three owners, which a trusted half can miss.
 func (s ReadSet) IsSufficient(layout topology.Layout) bool {
 	majority := layout.Majority()
 	return s.TrustedCount >= majority ||
-		s.TrustedCount >= layout.BlockingCount() && s.OriginalCount > majority ||
+		!layout.IsGrowing && s.TrustedCount >= layout.BlockingCount() && s.OriginalCount > majority ||
 		layout.Replicas == 2 && s.ActiveCount == 1
 }

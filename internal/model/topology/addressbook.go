@@ -1,6 +1,9 @@
 package topology
 
 import (
+	"iter"
+	"slices"
+
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 )
@@ -17,13 +20,17 @@ type Address struct {
 	MinProgress Progress `json:"-"`
 }
 
-// AddressBook lists every node's address, indexed by NodeID. The highest
+// AddressBook lists every node's address. The highest
 // version that the authority signed wins. It lives outside the registry log so
 // that a registry owner can be revoked or replaced while its group is down, and so
 // that a restore of the log cannot undo a retirement.
 type AddressBook struct {
-	Version uint64    `json:"version"`
-	Nodes   []Address `json:"nodes"`
+	Version uint64 `json:"version"`
+	// Nodes has the initial owners of each group, indexed by NodeID. Find and All also cover AddedNodes.
+	Nodes []Address `json:"nodes"`
+	// AddedNodes is empty at GrowthNone, and otherwise has each group's added owner, indexed by GroupID.
+	AddedNodes []Address  `json:"addedNodes,omitempty"`
+	Growth     GrowthStep `json:"growthStep,omitempty"`
 	// IsFirstFormat is set if the book was decoded from the format whose release moved a node without giving it a new key.
 	IsFirstFormat bool `json:"-"`
 }
@@ -34,12 +41,79 @@ func (*AddressBook) SigningDomain() string { return "qcmesh/address-book/v4" }
 // AsPreviousFormat implements authority.Migrating.
 func (b *AddressBook) AsPreviousFormat() authority.Document { return (*addressBookV3)(b) }
 
+// Find returns the entry of node, or nil if the book lacks the node.
+func (b *AddressBook) Find(node NodeID) *Address {
+	addresses, index := b.Nodes, int(node)
+	if node.IsAdded() {
+		addresses, index = b.AddedNodes, int(node%AddedOwnerIDStride)
+	}
+	if index >= len(addresses) {
+		return nil
+	}
+	return &addresses[index]
+}
+
+// Has reports whether the book has node.
+func (b *AddressBook) Has(node NodeID) bool { return b.Find(node) != nil }
+
+// All yields every entry, by group and slot.
+func (b *AddressBook) All() iter.Seq2[NodeID, *Address] {
+	return func(yield func(NodeID, *Address) bool) {
+		for index := range b.Nodes {
+			if !yield(NodeID(index), &b.Nodes[index]) {
+				return
+			}
+			group, isLast := index/GrowableReplicas, (index+1)%GrowableReplicas == 0
+			if isLast && group < len(b.AddedNodes) && !yield(GrownLayout.Owner(GroupID(group), GrowableReplicas), &b.AddedNodes[group]) {
+				return
+			}
+		}
+	}
+}
+
+// ListNodes returns the IDs of All.
+func (b *AddressBook) ListNodes() []NodeID {
+	nodes := make([]NodeID, 0, len(b.Nodes)+len(b.AddedNodes))
+	for node := range b.All() {
+		nodes = append(nodes, node)
+	}
+	return nodes
+}
+
+// ListMembers is ListNodes without the added owners that count in no quorum yet.
+func (b *AddressBook) ListMembers() []NodeID {
+	return slices.DeleteFunc(b.ListNodes(), func(node NodeID) bool { return node.IsAdded() && b.Growth < GrowthCounted })
+}
+
+// CountGroups includes the retired groups.
+func (b *AddressBook) CountGroups(layout Layout) int {
+	return len(b.Nodes) / layout.CountInitialOwners()
+}
+
+// Clone returns a copy that shares no memory with b.
+func (b *AddressBook) Clone() *AddressBook {
+	cloned := *b
+	cloned.Nodes, cloned.AddedNodes = slices.Clone(b.Nodes), slices.Clone(b.AddedNodes)
+	return &cloned
+}
+
+// HasSameNodes reports whether b and other differ at most in their versions and formats.
+func (b *AddressBook) HasSameNodes(other *AddressBook) bool {
+	return slices.Equal(b.Nodes, other.Nodes) && slices.Equal(b.AddedNodes, other.AddedNodes) && b.Growth == other.Growth
+}
+
+// Extend appends the entries that only other has.
+func (b *AddressBook) Extend(other *AddressBook) {
+	b.Nodes = slices.Concat(b.Nodes, other.Nodes[min(len(b.Nodes), len(other.Nodes)):])
+	b.AddedNodes = slices.Concat(b.AddedNodes, other.AddedNodes[min(len(b.AddedNodes), len(other.AddedNodes)):])
+}
+
 // GetKeys returns the key state of node, which is zero if the book lacks the node.
 func (b *AddressBook) GetKeys(node NodeID) KeyState {
-	if int(node) >= len(b.Nodes) {
-		return KeyState{}
+	if address := b.Find(node); address != nil {
+		return address.Keys
 	}
-	return b.Nodes[node].Keys
+	return KeyState{}
 }
 
 // Code implements codec.Value.
@@ -48,6 +122,7 @@ func (b *AddressBook) Code(c *codec.Coder) {
 	for index := range b.Nodes {
 		b.Nodes[index].Keys.Hash.Code(c)
 	}
+	b.codeGrowth(c)
 }
 
 // addressBookV3 is the format without key hashes.
@@ -89,16 +164,18 @@ func (*addressBookV1) SigningDomain() string { return "qcmesh/address-book/v1" }
 
 func (b *addressBookV1) Code(c *codec.Coder) {
 	if c.IsDecoding() {
-		b.IsFirstFormat = true
+		b.IsFirstFormat, b.Growth, b.AddedNodes = true, GrowthNone, nil
 	}
 	codec.Uint(c, &b.Version)
-	codec.Slice(c, &b.Nodes, func(address *Address, c *codec.Coder) {
-		if c.IsDecoding() {
-			*address = Address{}
-		}
-		c.String(&address.API)
-		c.String(&address.Peer)
-		c.String(&address.Metrics)
-		c.String(&address.Site)
-	})
+	codec.Slice(c, &b.Nodes, (*Address).codeLocation)
+}
+
+func (a *Address) codeLocation(c *codec.Coder) {
+	if c.IsDecoding() {
+		*a = Address{}
+	}
+	c.String(&a.API)
+	c.String(&a.Peer)
+	c.String(&a.Metrics)
+	c.String(&a.Site)
 }

@@ -61,8 +61,8 @@ func (s KeyState) IsRevoked(generation KeyGeneration) bool { return generation <
 
 // ListMissingRevocations returns the nodes of which other revokes a key that b does not.
 func (b *AddressBook) ListMissingRevocations(other *AddressBook) (nodes []NodeID) {
-	for index, address := range other.Nodes {
-		if node := NodeID(index); b.GetKeys(node).MinGeneration < address.Keys.MinGeneration {
+	for node, address := range other.All() {
+		if b.GetKeys(node).MinGeneration < address.Keys.MinGeneration {
 			nodes = append(nodes, node)
 		}
 	}

@@ -1,14 +1,11 @@
 package topology
 
-import (
-	"fmt"
-	"slices"
-)
+import "fmt"
 
 // Includes reports whether b can be a successor of other. See CheckIncludes.
 func (b *AddressBook) Includes(other *AddressBook) bool { return b.CheckIncludes(other) == nil }
 
-// CheckIncludes returns nil if b has every node and every revocation of other, lists no other key of the same generation,
+// CheckIncludes returns nil if b has every node, revocation and growth step of other, lists no other key of the same generation,
 // and has moved no node without a new key.
 func (b *AddressBook) CheckIncludes(other *AddressBook) error { return b.CheckIncludesFrom(other, 0) }
 
@@ -17,16 +14,20 @@ func (b *AddressBook) CheckIncludesFrom(other *AddressBook, firstNode NodeID) er
 	if nodes := b.ListMissingRevocations(other); len(nodes) > 0 {
 		return fmt.Errorf("lacks the revocations of %v", nodes)
 	}
-	if len(b.Nodes) < len(other.Nodes) {
-		return fmt.Errorf("lacks %s", NodeID(len(b.Nodes)))
+	for node, address := range other.All() {
+		own := b.Find(node)
+		if own == nil {
+			return fmt.Errorf("lacks %s", node)
+		}
+		if node >= firstNode && own.Peer != address.Peer && own.Keys.MinGeneration == address.Keys.MinGeneration && !own.IsRetired() && !other.IsFirstFormat {
+			return fmt.Errorf("has %s at %s, expected %s", node, own.Peer, address.Peer)
+		}
+		if own.Keys.contradicts(address.Keys) {
+			return fmt.Errorf("has another key of generation %d for %s", address.Keys.MinGeneration, node)
+		}
 	}
-	for index, address := range other.Nodes {
-		if own := b.Nodes[index]; NodeID(index) >= firstNode && own.Peer != address.Peer && own.Keys.MinGeneration == address.Keys.MinGeneration && !own.IsRetired() && !other.IsFirstFormat {
-			return fmt.Errorf("has %s at %s, expected %s", NodeID(index), own.Peer, address.Peer)
-		}
-		if b.Nodes[index].Keys.contradicts(address.Keys) {
-			return fmt.Errorf("has another key of generation %d for %s", address.Keys.MinGeneration, NodeID(index))
-		}
+	if b.Growth < other.Growth {
+		return fmt.Errorf("has growth step %d, expected at least %d", b.Growth, other.Growth)
 	}
 	return nil
 }
@@ -35,14 +36,23 @@ func (b *AddressBook) CheckIncludesFrom(other *AddressBook, firstNode NodeID) er
 // of its newest key, and gets neither of two keys of one generation. It fails if the address is ambiguous,
 // or if the books disagree about a majority of an unretired group.
 func (b *AddressBook) Merge(layout Layout, other *AddressBook) (*AddressBook, error) {
-	commonCount := min(len(b.Nodes), len(other.Nodes))
-	merged := &AddressBook{Version: max(b.Version, other.Version), Nodes: slices.Concat(b.Nodes, other.Nodes[commonCount:])}
+	merged := &AddressBook{Version: max(b.Version, other.Version), Growth: max(b.Growth, other.Growth)}
+	merged.Extend(b)
+	merged.Extend(other)
+	majority := merged.GetLayout(layout.CountInitialOwners()).Majority()
+	if merged.Growth != GrowthNone {
+		if layout = GrownLayout; len(merged.AddedNodes) != merged.CountGroups(layout) {
+			return nil, fmt.Errorf("one book has groups of six, and the other adds group %d with five owners", len(merged.AddedNodes))
+		}
+	}
 	differenceCounts := map[GroupID]int{}
-	for index, address := range other.Nodes[:commonCount] {
-		node, own := NodeID(index), b.Nodes[index]
-		result, group := &merged.Nodes[index], layout.Group(node)
+	for node, address := range other.All() {
+		own, result, group := b.Find(node), merged.Find(node), layout.Group(node)
+		if own == nil {
+			continue
+		}
 		if address.Keys.MinGeneration > own.Keys.MinGeneration {
-			*result = address
+			*result = *address
 		}
 		result.MinProgress = own.MinProgress.Join(address.MinProgress)
 		if result.IsRetired() {
@@ -60,7 +70,7 @@ func (b *AddressBook) Merge(layout Layout, other *AddressBook) (*AddressBook, er
 		case own.Keys.LacksHash():
 			result.Keys.Hash = address.Keys.Hash
 		}
-		if differenceCounts[group] >= layout.Majority() {
+		if differenceCounts[group] >= majority {
 			return nil, fmt.Errorf("the books have different keys for a majority of group %d", group)
 		}
 	}
@@ -69,9 +79,9 @@ func (b *AddressBook) Merge(layout Layout, other *AddressBook) (*AddressBook, er
 
 // ListForeignNodes returns the nodes that other adds, moves or retires, or for which it admits another key than b does. A revocation alone admits none.
 func (b *AddressBook) ListForeignNodes(other *AddressBook) (nodes []NodeID) {
-	for index, address := range other.Nodes {
-		if index >= len(b.Nodes) || b.Nodes[index].isChangedBy(address) {
-			nodes = append(nodes, NodeID(index))
+	for node, address := range other.All() {
+		if own := b.Find(node); own == nil || own.isChangedBy(*address) {
+			nodes = append(nodes, node)
 		}
 	}
 	return nodes

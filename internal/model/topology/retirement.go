@@ -44,9 +44,12 @@ func (b *AddressBook) FindNextGroup(layout Layout, group GroupID) GroupID {
 
 // Retire marks the owners of groups as retired.
 func (b *AddressBook) Retire(layout Layout, groups []GroupID) {
+	if b.Growth != GrowthNone {
+		layout = GrownLayout
+	}
 	for _, group := range groups {
-		for slot := range layout.Replicas {
-			address := &b.Nodes[layout.Owner(group, slot)]
+		for _, owner := range layout.ListOwners(group) {
+			address := b.Find(owner)
 			address.Keys, address.MinProgress = KeyState{MinGeneration: RetiredGeneration}, Progress{}
 		}
 	}

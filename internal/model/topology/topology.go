@@ -20,7 +20,7 @@ const MaxReplicas = 9
 // group g is s * AddedOwnerIDStride + g. All other IDs are lower. Receipts depend on this rule.
 const AddedOwnerIDStride = 1_000_000
 
-// NodeID identifies a verifier. Consecutive IDs form a group.
+// NodeID identifies a verifier. Consecutive IDs form a group, apart from its added owner.
 type NodeID uint32
 
 func (n NodeID) String() string { return "node-" + strconv.FormatUint(uint64(n), 10) }
@@ -42,16 +42,60 @@ const RegistryGroup GroupID = 0
 
 // Layout is the arithmetic between nodes, groups and slots. A slot is a node's
 // index within its group.
-type Layout struct{ Replicas int }
+type Layout struct {
+	// Replicas is the number of owners in a group.
+	Replicas int
+	// HasAddedOwner means that the last of them has extended a group of five.
+	HasAddedOwner bool
+	// IsGrowing means that some writes may still be on only three owners of such a group.
+	IsGrowing bool
+}
+
+// CountInitialOwners returns the group size at the mesh's creation.
+func (l Layout) CountInitialOwners() int { return l.Replicas - l.CountAddedOwners() }
+
+// CountAddedOwners returns 1 or 0.
+func (l Layout) CountAddedOwners() int {
+	if l.HasAddedOwner {
+		return 1
+	}
+	return 0
+}
 
 // Group returns the group of node.
-func (l Layout) Group(node NodeID) GroupID { return GroupID(int(node) / l.Replicas) }
+func (l Layout) Group(node NodeID) GroupID {
+	if l.HasAddedOwner && node.IsAdded() {
+		return GroupID(node % AddedOwnerIDStride)
+	}
+	return GroupID(int(node) / l.CountInitialOwners())
+}
 
 // Slot returns the index of node within its group.
-func (l Layout) Slot(node NodeID) int { return int(node) % l.Replicas }
+func (l Layout) Slot(node NodeID) int {
+	if l.HasAddedOwner && node.IsAdded() {
+		return GrowableReplicas
+	}
+	return int(node) % l.CountInitialOwners()
+}
 
 // Owner returns the node at slot of group.
-func (l Layout) Owner(group GroupID, slot int) NodeID { return NodeID(int(group)*l.Replicas + slot) }
+func (l Layout) Owner(group GroupID, slot int) NodeID {
+	if l.HasAddedOwner && slot == GrowableReplicas {
+		return NodeID(slot*AddedOwnerIDStride + int(group))
+	}
+	return NodeID(int(group)*l.CountInitialOwners() + slot)
+}
+
+// ListOwners returns the owners of groups, by group and slot.
+func (l Layout) ListOwners(groups ...GroupID) []NodeID {
+	owners := make([]NodeID, 0, len(groups)*l.Replicas)
+	for _, group := range groups {
+		for slot := range l.Replicas {
+			owners = append(owners, l.Owner(group, slot))
+		}
+	}
+	return owners
+}
 
 // Majority returns W, the number of owners in a write quorum.
 func (l Layout) Majority() int { return l.Replicas/2 + 1 }

@@ -156,6 +156,14 @@ type Node struct {
 	Credentials *credentials.Credentials
 }
 
+// GetGroup returns the node's group.
+func (c *Node) GetGroup() topology.GroupID {
+	if c.ID.IsAdded() {
+		return topology.GrownLayout.Group(c.ID)
+	}
+	return topology.Layout{Replicas: c.Genesis.Replicas}.Group(c.ID)
+}
+
 // Load reads the directory of node id, and nothing else.
 func Load(meshDirectory string, id topology.NodeID) (*Node, error) {
 	config, err := readNodeDirectory(meshDirectory, id)
@@ -201,11 +209,10 @@ func readNodeDirectory(meshDirectory string, id topology.NodeID) (*Node, error) 
 	if name := config.Credentials.Identity().Name; name != id.String() {
 		return nil, fmt.Errorf("%s holds the identity %q, expected %q", directory, name, id)
 	}
-	nodes := config.AddressBook.Nodes
-	if int(id) >= len(nodes) {
-		return nil, fmt.Errorf("the address book in %s has %d nodes, which excludes %s", directory, len(nodes), id)
+	if !config.AddressBook.Has(id) {
+		return nil, fmt.Errorf("the address book in %s has %d nodes, which excludes %s", directory, len(config.AddressBook.ListNodes()), id)
 	}
-	if owner := settings.findOwner(nodes); owner != "" && owner != id.String() {
+	if owner := settings.findOwner(config.AddressBook.Nodes); owner != "" && owner != id.String() {
 		return nil, fmt.Errorf("%s is the configuration of %s, expected that of %s", filepath.Join(directory, SettingsFile), owner, id)
 	}
 	if err := settings.validateListen(); err != nil {
@@ -240,10 +247,10 @@ func ReadSettings(directory string, settings interface{ Validate() error }) erro
 }
 
 // CheckReplicas compares replicas, which is from the config.json in directory, with what
-// the CA states in leaf. A wrong group size would make a minority a majority.
+// the CA states in leaf as the initial size. A wrong group size would make a minority a majority.
 func CheckReplicas(directory string, replicas int, leaf *x509.Certificate) error {
-	certified, err := credentials.GetReplicas(leaf)
-	if err == nil && certified != 0 && certified != replicas {
+	layout, err := credentials.GetLayout(leaf)
+	if certified := layout.CountInitialOwners(); err == nil && certified != 0 && certified != replicas {
 		return fmt.Errorf(`%s: "replicas" is %d, but the certificate of %s states groups of %d`,
 			filepath.Join(directory, SettingsFile), replicas, leaf.Subject.CommonName, certified)
 	}

@@ -84,7 +84,7 @@ func (c *Node) loadReceivedAddressBook() error {
 			if err != nil {
 				return err
 			}
-			if book != nil && book.Version > c.AddressBook.Version && int(c.ID) < len(book.Nodes) {
+			if book != nil && book.Version > c.AddressBook.Version && book.Has(c.ID) && !book.Shrinks(&c.AddressBook) {
 				c.AddressBook, c.SignedAddressBook = *book, signed
 			}
 		}

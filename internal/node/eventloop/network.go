@@ -113,13 +113,13 @@ func (k *link) sendFrame(payload []byte) {
 }
 
 func (n *network) dial(to host.Peer) *link {
-	addresses := n.loop.GetAddressBook().Nodes
-	if to.Link != 0 || int(to.Node) >= len(addresses) || addresses[to.Node].IsRetired() || !n.redials.isDialDue(to.Node, n.loop.verifier.Now) {
+	address := n.loop.GetAddressBook().Find(to.Node)
+	if to.Link != 0 || address == nil || address.IsRetired() || !n.redials.isDialDue(to.Node, n.loop.verifier.Now) {
 		return nil
 	}
 	dialed := n.newLink(to)
 	n.pingBackoffs[to.Node] = cmp.Or(n.pingBackoffs[to.Node], new(pingBackoff))
-	dialed.destination, dialed.pingBackoff = addresses[to.Node], n.pingBackoffs[to.Node]
+	dialed.destination, dialed.pingBackoff = *address, n.pingBackoffs[to.Node]
 	n.links[to] = dialed
 	config := n.loop.Node.Credentials.ClientConfig()
 	// Nodes that share a host have certificates for the same address, and a
@@ -153,8 +153,8 @@ func (n *network) closeMovedLinks(book *topology.AddressBook) {
 		n.redials.allowDial(node)
 	}
 	for peer, open := range n.links {
-		if peer.Link == 0 && (int(peer.Node) >= len(book.Nodes) || book.Nodes[peer.Node].Peer != open.destination.Peer ||
-			book.Nodes[peer.Node].Keys.MinGeneration != open.destination.Keys.MinGeneration) {
+		if address := book.Find(peer.Node); peer.Link == 0 && (address == nil || address.Peer != open.destination.Peer ||
+			address.Keys.MinGeneration != open.destination.Keys.MinGeneration) {
 			open.conn.Close()
 		}
 	}
@@ -205,8 +205,8 @@ func (n *network) serve(conn *tls.Conn) error {
 	// A revoked node keeps its link only to receive the address book that stops it.
 	if err := n.loop.published.nodeKeys.CheckNode(peer); err != nil {
 		n.loop.Logger.Warn("ignoring the messages of a revoked node", "address", conn.RemoteAddr().String(), "error", err)
-	} else if addresses := n.loop.GetAddressBook().Nodes; int(node) < len(addresses) {
-		dial.AddFallback(addresses[node].Peer, conn.RemoteAddr())
+	} else if address := n.loop.GetAddressBook().Find(node); address != nil {
+		dial.AddFallback(address.Peer, conn.RemoteAddr())
 	}
 	accepted := n.newLink(host.Peer{Node: node, Link: n.lastLinkID.Add(2) | 1})
 	accepted.leaf, accepted.key = state.PeerCertificates[0], describeKey(state.PeerCertificates[0], peer)

@@ -47,7 +47,7 @@ func (l *Loop) publish() {
 	p.revokedCount += len(names)
 	previous := p.addressBook.Load()
 	isRotated := previous != nil && book.Version > previous.Version && !topology.IsSameGeneration(book.Version, previous.Version)
-	for node := range topology.NodeID(len(book.Nodes)) {
+	for node := range book.All() {
 		minGeneration := l.verifier.Log.GetKeys(node).MinGeneration
 		p.nodeKeys.RevokeBelow(node.String(), minGeneration)
 		if isRotated {

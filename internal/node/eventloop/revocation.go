@@ -23,7 +23,7 @@ func (l *Loop) CheckCaller(caller credentials.Identity) error {
 		return l.CheckRevocation(caller.Name)
 	}
 	book := l.GetAddressBook()
-	if node, err := topology.ParseNodeID(caller.Name); err != nil || int(node) >= len(book.Nodes) {
+	if node, err := topology.ParseNodeID(caller.Name); err != nil || !book.Has(node) {
 		return fmt.Errorf("address book version %d lacks %s", book.Version, caller.Name)
 	}
 	return l.published.nodeKeys.CheckNode(caller)

@@ -101,8 +101,8 @@ func (l *Loop) ListUnresponsivePeers() []string {
 
 // markReceived notes a message from node for logMajority and ProbePeers.
 func (n *network) markReceived(node topology.NodeID) {
-	config := n.loop.Node
-	if layout := (topology.Layout{Replicas: config.Genesis.Replicas}); layout.Group(node) == layout.Group(config.ID) {
+	v := n.loop.verifier
+	if layout := v.Layout; layout.Group(node) == v.Group {
 		n.hasReceived[layout.Slot(node)] = true
 		n.receivedCounts[layout.Slot(node)]++
 	}

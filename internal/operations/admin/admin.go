@@ -41,7 +41,7 @@ type Options struct {
 type Observer struct {
 	Options
 	layout    topology.Layout
-	addresses []topology.Address
+	addresses topology.AddressBook
 	book      bookSource
 	http      *http.Client
 	// keyHolder is the value of authority.KeyHolderHeader, or empty without the authority's key.
@@ -88,9 +88,9 @@ func openWith(loadMesh func(string) (*meshdirectory.Mesh, error), meshDirectory 
 func newAdmin(mesh *meshdirectory.Mesh) *Admin {
 	return &Admin{mesh: mesh, Observer: Observer{
 		Options:   Options{Timeout: DefaultTimeout, ReportProgress: func(string, ...any) {}},
-		layout:    topology.Layout{Replicas: mesh.Genesis.Replicas},
-		addresses: mesh.AddressBook.Nodes,
-		book:      bookSource{version: mesh.AddressBook.Version, isFirstFormat: mesh.AddressBook.IsFirstFormat, anchor: &mesh.Genesis.Anchor, chain: mesh.Authority.Chain},
+		layout:    mesh.GetLayout(),
+		addresses: mesh.AddressBook,
+		book:      bookSource{version: mesh.AddressBook.Version, anchor: &mesh.Genesis.Anchor, chain: mesh.Authority.Chain},
 		http:      newHTTPClient(nil),
 	}}
 }
@@ -123,7 +123,7 @@ func openObserver(ctx context.Context, meshDirectory string, options Options, ne
 	}
 	observer := &Observer{Options: options, http: newHTTPClient(config.TLS)}
 	for _, address := range config.Endpoints {
-		observer.addresses = append(observer.addresses, topology.Address{API: address})
+		observer.addresses.Nodes = append(observer.addresses.Nodes, topology.Address{API: address})
 	}
 	if err := observer.discoverMesh(ctx, config.Replicas, needsMajority); err != nil {
 		return nil, err
@@ -150,7 +150,7 @@ type nodeClient struct {
 }
 
 func (o *Observer) getNodeClient(id topology.NodeID) nodeClient {
-	url := "https://" + o.addresses[id].API
+	url := "https://" + o.addresses.Find(id).API
 	return nodeClient{qcmeshv1connect.NewVerifierServiceClient(o.http, url), qcmeshv1connect.NewAdminServiceClient(keyHolderClient{o.http, o.keyHolder}, url)}
 }
 
@@ -176,29 +176,30 @@ func (o *Observer) listGroups() []topology.GroupID {
 	return groups
 }
 
-func listNodeRange(first topology.NodeID, count int) []topology.NodeID {
-	ids := make([]topology.NodeID, count)
-	for offset := range ids {
-		ids[offset] = first + topology.NodeID(offset)
-	}
-	return ids
-}
-
 // listNodes omits the nodes of retired groups.
 func (o *Observer) listNodes() []topology.NodeID {
-	return slices.DeleteFunc(listNodeRange(0, len(o.addresses)), func(id topology.NodeID) bool { return o.addresses[id].IsRetired() })
+	return slices.DeleteFunc(o.addresses.ListMembers(), func(id topology.NodeID) bool { return o.addresses.Find(id).IsRetired() })
 }
 
 func (o *Observer) listOwners(group topology.GroupID) []topology.NodeID {
-	return listNodeRange(o.layout.Owner(group, 0), o.layout.Replicas)
+	return o.layout.ListOwners(group)
 }
 
 func (o *Observer) listOwnersOfGroups(groups []topology.GroupID) []topology.NodeID {
-	var owners []topology.NodeID
-	for _, group := range groups {
-		owners = append(owners, o.listOwners(group)...)
+	return o.layout.ListOwners(groups...)
+}
+
+// isUncounted reports whether id is an added owner that counts in no quorum yet.
+func (o *Observer) isUncounted(id topology.NodeID) bool {
+	return id.IsAdded() && !o.layout.HasAddedOwner
+}
+
+// getGroup also knows the group of an added owner that counts in no quorum yet.
+func (o *Observer) getGroup(id topology.NodeID) topology.GroupID {
+	if id.IsAdded() {
+		return topology.GrownLayout.Group(id)
 	}
-	return owners
+	return o.layout.Group(id)
 }
 
 // discoverGroup takes the mesh's newest addresses if the known ones lack group, which another copy of the admin directory may have added.
@@ -214,14 +215,16 @@ func (o *Observer) discoverGroup(ctx context.Context, group topology.GroupID) er
 // ResolveNodeID parses the ID of a node of this mesh.
 func (o *Observer) ResolveNodeID(ctx context.Context, text string) (topology.NodeID, error) {
 	id, err := topology.ParseNodeID(text)
-	if err == nil {
-		err = o.discoverGroup(ctx, o.layout.Group(id))
+	if err == nil && !o.addresses.Has(id) {
+		var current *Observer
+		current, _, err = o.surveyMesh(ctx)
+		*o = *current
 	}
-	if err == nil && int(id) >= len(o.addresses) {
-		return 0, fmt.Errorf("%s does not exist, expected node-0 to node-%d", id, len(o.addresses)-1)
+	if err == nil && !o.addresses.Has(id) {
+		return 0, fmt.Errorf("%s does not exist, expected node-0 to node-%d, or an added owner from `qcmesh topology`", id, len(o.addresses.Nodes)-1)
 	}
-	if err == nil && o.addresses[id].IsRetired() {
-		return 0, fmt.Errorf("%s is in group %d, which is retired", id, o.layout.Group(id))
+	if err == nil && o.addresses.Find(id).IsRetired() {
+		return 0, fmt.Errorf("%s is in group %d, which is retired", id, o.getGroup(id))
 	}
 	return id, err
 }

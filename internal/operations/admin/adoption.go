@@ -37,17 +37,18 @@ func (a *Admin) reviewAdoption(book *topology.AddressBook) error {
 func (a *Admin) reviewForeignKeys(plan *rotationPlan, discarded *topology.AddressBook, reinstated []topology.NodeID) error {
 	foreign := slices.Concat(a.mesh.AddressBook.ListForeignNodes(&plan.book), a.listOwnersOfGroups(plan.keptGroups))
 	plan.foreignNodes = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(foreign))), func(node topology.NodeID) bool {
-		address := plan.book.Nodes[node]
-		return address.IsRetired() || address.Keys.AwaitsReplacement || slices.Contains(plan.unusedGroups, a.layout.Group(node))
+		address := plan.book.Find(node)
+		return address.IsRetired() || address.Keys.AwaitsReplacement || slices.Contains(plan.unusedGroups, a.getGroup(node))
 	})
-	adopted := &topology.AddressBook{Nodes: slices.Clone(plan.book.Nodes)}
+	adopted := plan.book.Clone()
 	for _, node := range plan.foreignNodes {
-		if int(node) < len(discarded.Nodes) && discarded.GetKeys(node).MinGeneration == plan.book.GetKeys(node).MinGeneration {
-			adopted.Nodes[node] = discarded.Nodes[node]
-			adopted.Nodes[node].Keys, adopted.Nodes[node].MinProgress = plan.book.Nodes[node].Keys, plan.book.Nodes[node].MinProgress
+		if discarded.Has(node) && discarded.GetKeys(node).MinGeneration == plan.book.GetKeys(node).MinGeneration {
+			address, planned := *discarded.Find(node), plan.book.Find(node)
+			address.Keys, address.MinProgress = planned.Keys, planned.MinProgress
+			*adopted.Find(node) = address
 		}
 		if slices.Contains(a.AdoptedNodes, node) {
-			plan.book.Nodes[node] = adopted.Nodes[node]
+			*plan.book.Find(node) = *adopted.Find(node)
 			a.ReportProgress("Adopting from another copy of the admin directory:%s", formatBookEntries(adopted, []topology.NodeID{node}))
 		}
 	}
@@ -77,7 +78,7 @@ func formatNodeList(nodes []topology.NodeID) string {
 func formatBookEntries(book *topology.AddressBook, nodes []topology.NodeID) string {
 	var text strings.Builder
 	for _, node := range nodes {
-		address := book.Nodes[node]
+		address := book.Find(node)
 		key := fmt.Sprintf("key %x", address.Keys.Hash[:])
 		switch {
 		case address.IsRetired():

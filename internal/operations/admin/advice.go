@@ -3,6 +3,7 @@ package admin
 import (
 	"fmt"
 
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 )
 
@@ -38,9 +39,14 @@ func (o *Observer) listRollbackNotes(statuses []statusReply) (notes []string) {
 		notes = append(notes, fmt.Sprintf("the anchors of %d nodes, such as %s, are undeclared: %s", len(undeclared), undeclared[0].node, UndeclaredAnchorAdvice))
 	}
 	// Two quorums of an odd group may share only one owner.
-	if replicas := o.layout.Replicas; replicas%2 == 1 {
-		notes = append(notes, fmt.Sprintf("groups of %d tolerate no silent rollback, such as a memory snapshot that a node cannot notice; groups of %d tolerate one",
-			replicas, meshdirectory.DefaultReplicas))
+	const intolerance = "tolerate no silent rollback, such as a memory snapshot that a node cannot notice"
+	switch replicas, step := o.layout.Replicas, o.addresses.Growth; {
+	case step.IsUnfinished():
+		notes = append(notes, fmt.Sprintf("the groups %s, until `qcmesh topology grow` is complete; it is at step %d of %d", intolerance, step, topology.GrowthComplete))
+	case replicas == topology.GrowableReplicas:
+		notes = append(notes, fmt.Sprintf("groups of %d %s; groups of %d tolerate one, so run `qcmesh topology grow`", replicas, intolerance, meshdirectory.DefaultReplicas))
+	case replicas%2 == 1:
+		notes = append(notes, fmt.Sprintf("groups of %d %s; groups of %d tolerate one", replicas, intolerance, meshdirectory.DefaultReplicas))
 	}
 	return notes
 }

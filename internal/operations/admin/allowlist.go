@@ -22,7 +22,7 @@ func withServerCertificate(ctx context.Context, leaf **x509.Certificate) context
 
 // completeAllowList adds to the admin directory's book the keys that it lacks, of the nodes that have answered.
 func (a *Admin) completeAllowList(ctx context.Context, statuses []statusReply) error {
-	nodes := slices.DeleteFunc(listAnswering(statuses), func(node topology.NodeID) bool { return !a.addresses[node].Keys.LacksHash() })
+	nodes := slices.DeleteFunc(listAnswering(statuses), func(node topology.NodeID) bool { return !a.addresses.Find(node).Keys.LacksHash() })
 	hashes := map[topology.NodeID]topology.KeyHash{}
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
@@ -32,7 +32,7 @@ func (a *Admin) completeAllowList(ctx context.Context, statuses []statusReply) e
 			if callEach(withServerCertificate(ctx, &leaf), &a.Observer, []topology.NodeID{node}, nodeClient.GetStatus, new(qcmeshv1.GetStatusRequest))[0].err != nil {
 				return
 			}
-			if server, err := credentials.FromCertificate(leaf); err == nil && server.Name == node.String() && !a.addresses[node].Keys.IsRevoked(server.KeyGeneration) {
+			if server, err := credentials.FromCertificate(leaf); err == nil && server.Name == node.String() && !a.addresses.Find(node).Keys.IsRevoked(server.KeyGeneration) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				hashes[node] = topology.HashKey(leaf.RawSubjectPublicKeyInfo)
@@ -42,7 +42,7 @@ func (a *Admin) completeAllowList(ctx context.Context, statuses []statusReply) e
 	calls.Wait()
 	missing := slices.DeleteFunc(a.listNodes(), func(node topology.NodeID) bool {
 		_, isFound := hashes[node]
-		return isFound || !a.addresses[node].Keys.LacksHash()
+		return isFound || !a.addresses.Find(node).Keys.LacksHash()
 	})
 	if len(missing) > 0 {
 		a.ReportProgress("warning: the address book lacks the public keys of %v; run this command again once they answer", missing)

@@ -137,7 +137,7 @@ func (a *Admin) RotateAuthority(ctx context.Context, options RotationOptions) (*
 		recoveryKey = nextRecoveryKey // An earlier run of this command has replaced the recovery key.
 	}
 	if err := a.mesh.RotateAuthority(recoveryKey, nextRecoveryKey, meshdirectory.Rotation{
-		Nodes: plan.book.Nodes, DiscardedGroups: plan.unusedGroups, Reinstated: plan.reinstated, DroppedGeneration: plan.droppedGeneration,
+		Book: plan.book, DiscardedGroups: plan.unusedGroups, Reinstated: plan.reinstated, DroppedGeneration: plan.droppedGeneration,
 	}); err != nil {
 		return nil, err
 	}
@@ -208,7 +208,8 @@ func (a *Admin) logGeneration(ctx context.Context, signer authority.Signer) erro
 func (a *Admin) publishGeneration(ctx context.Context) *Authority {
 	a.signKeyHolder()
 	chain := a.mesh.Authority.Chain
-	a.addresses, a.book.version, a.book.chain = a.mesh.AddressBook.Nodes, a.mesh.AddressBook.Version, chain
+	a.useOwnAddressBook()
+	a.book.chain = chain
 	result := &Authority{Generation: len(chain), AuthorityKey: chain[len(chain)-1].AuthorityKey, RecoveryKey: chain[len(chain)-1].RecoveryKey}
 	for _, installed := range a.installAddressBook(ctx) {
 		if installed.err != nil {

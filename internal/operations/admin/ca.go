@@ -71,7 +71,7 @@ func (a *Admin) RetireCAs(ctx context.Context, skipNodes bool, confirm ConfirmFu
 	}
 	config := tlsCredentials.ClientConfig()
 	config.RootCAs = trust.Pool
-	a.http = newHTTPClient(rejectRevokedServers(config, a.addresses))
+	a.http = newHTTPClient(rejectRevokedServers(config, &a.addresses))
 	// A node that is not ready lists its callers only for the holder of the authority key.
 	if mesh, err := meshdirectory.LoadMesh(a.mesh.Directory); err == nil {
 		a.identity, a.mesh.Authority = tlsCredentials.Identity(), mesh.Authority

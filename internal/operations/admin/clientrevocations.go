@@ -22,7 +22,7 @@ func (a *Admin) fetchSignedBooks(ctx context.Context) (books []*topology.Address
 		return nil
 	}
 	observer := a.Observer
-	observer.http = newHTTPClient(rejectRevokedServers(tlsCredentials.ClientConfig(), a.addresses))
+	observer.http = newHTTPClient(rejectRevokedServers(tlsCredentials.ClientConfig(), &a.addresses))
 	defer observer.http.CloseIdleConnections()
 	ctx, cancel := a.startCallTimeout(ctx, bookFetchTimeout, a.listNodes()...)
 	defer cancel()
@@ -51,7 +51,7 @@ func (a *Admin) dropAbandonedRevocations(statuses []statusReply) error {
 // hasSilentNode reports whether a node with a valid key has not answered.
 func (a *Admin) hasSilentNode(statuses []statusReply) bool {
 	return slices.ContainsFunc(statuses, func(status statusReply) bool {
-		return status.err != nil && !a.addresses[status.node].Keys.AwaitsReplacement
+		return status.err != nil && !a.addresses.Find(status.node).Keys.AwaitsReplacement
 	})
 }
 

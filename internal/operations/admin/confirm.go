@@ -45,7 +45,7 @@ func (a *Admin) describeReplacementDamage(statuses []statusReply, id topology.No
 		case hasTrust(status, quorum.Stale):
 			others.Add(quorum.Stale)
 			stale = append(stale, owner)
-		case slices.Contains(replaced, owner), status.GetKnownStale(), hasTrust(status, quorum.New), status == nil && a.addresses[owner].Keys.MinGeneration > 0:
+		case slices.Contains(replaced, owner), status.GetKnownStale(), hasTrust(status, quorum.New), status == nil && a.addresses.Find(owner).Keys.MinGeneration > 0:
 			stale = append(stale, owner)
 		default:
 			others.Add(quorum.Trusted)
@@ -58,7 +58,7 @@ func (a *Admin) describeReplacementDamage(statuses []statusReply, id topology.No
 }
 
 func (a *Admin) confirmNodeRevocation(ctx context.Context, statuses []statusReply, id topology.NodeID, confirm ConfirmFunc) error {
-	group := a.layout.Group(id)
+	group := a.getGroup(id)
 	ready := slices.DeleteFunc(a.listOwners(group), func(owner topology.NodeID) bool { return !findStatus(statuses, owner).response.GetReady() })
 	if len(ready) != a.layout.Majority() || !slices.Contains(ready, id) {
 		return nil

@@ -35,7 +35,7 @@ func (o *Observer) startCallTimeout(ctx context.Context, timeout time.Duration, 
 	defer cancel()
 	var pending sync.WaitGroup
 	for _, node := range nodes {
-		pending.Go(func() { dial.WaitForFirstLookup(lookups, o.addresses[node].API) })
+		pending.Go(func() { dial.WaitForFirstLookup(lookups, o.addresses.Find(node).API) })
 	}
 	pending.Wait()
 	return context.WithTimeout(ctx, timeout)

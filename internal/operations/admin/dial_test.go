@@ -24,7 +24,7 @@ func init() {
 }
 
 func TestSurveyTimeoutStartsAfterTheNameLookup(t *testing.T) {
-	observer := &Observer{Options: Options{Timeout: time.Hour}, addresses: []topology.Address{{API: rand.Text() + ".invalid.:7000"}}}
+	observer := &Observer{Options: Options{Timeout: time.Hour}, addresses: topology.AddressBook{Nodes: []topology.Address{{API: rand.Text() + ".invalid.:7000"}}}}
 	getDeadline := func(_ nodeClient, ctx context.Context, _ *struct{}) (*time.Time, error) {
 		deadline, _ := ctx.Deadline()
 		return &deadline, nil

@@ -65,15 +65,16 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions, recov
 	if err := a.checkNotEnrolled(ctx, statuses, recoveryKey); err != nil {
 		return nil, err
 	}
-	plan := &rotationPlan{book: topology.AddressBook{Nodes: slices.Clone(a.addresses)}}
+	plan := &rotationPlan{book: *a.addresses.Clone()}
 	discarded := joinAddressBooks(books)
 	if pending := a.mesh.ListDiscardedGroups(); options.DiscardNewerAddressBook && len(books)+len(pending) > 0 {
 		states := a.fetchGroupStates(ctx, statuses, discarded, recoveryKey)
 		plan.classifyGroups(a.layout, discarded, states)
 		plan.classifyPendingGroups(a.layout, pending, states)
 	}
+	plan.keepAddedOwners(discarded)
 	plan.recordDroppedNodes(discarded)
-	a, statuses = a.surveyAddedNodes(ctx, plan.book.Nodes, discarded, statuses)
+	a, statuses = a.surveyAddedNodes(ctx, &plan.book, discarded, statuses)
 	if reported := a.buildReportedBook(statuses, &plan.book, books); reported != nil {
 		books = append([]*topology.AddressBook{reported}, books...)
 	}
@@ -109,8 +110,8 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions, recov
 
 // reinstateNodes plans a new key for each of nodes that has no valid key from the admin directory.
 func (p *rotationPlan) reinstateNodes(nodes []topology.NodeID) {
-	for index := range p.book.Nodes {
-		node, keys := topology.NodeID(index), &p.book.Nodes[index].Keys
+	for node, address := range p.book.All() {
+		keys := &address.Keys
 		if slices.Contains(nodes, node) && !keys.MinGeneration.IsRetired() && (keys.AwaitsReplacement || slices.Contains(p.foreignNodes, node)) {
 			// A thief who replaced the node has the key of the minimum generation.
 			*keys = topology.KeyState{MinGeneration: keys.MinGeneration + 1, MayStillRun: true}
@@ -120,21 +121,44 @@ func (p *rotationPlan) reinstateNodes(nodes []topology.NodeID) {
 }
 
 func (p *rotationPlan) recordDroppedNodes(discarded *topology.AddressBook) {
-	for node := topology.NodeID(len(p.book.Nodes)); int(node) < len(discarded.Nodes); node++ {
-		p.droppedGeneration = max(p.droppedGeneration, min(discarded.GetKeys(node).MinGeneration, topology.GetMaxKeyGeneration(discarded.Version)))
+	for node, address := range discarded.All() {
+		if !p.book.Has(node) {
+			p.droppedGeneration = max(p.droppedGeneration, min(address.Keys.MinGeneration, topology.GetMaxKeyGeneration(discarded.Version)))
+		}
+	}
+}
+
+// keepAddedOwners gives each group of p.book a sixth owner if it has begun to grow, or if discarded counts six, which no node would undo.
+// A thief may have skipped the recoveries, so the later steps of discarded are repeated.
+func (p *rotationPlan) keepAddedOwners(discarded *topology.AddressBook) {
+	if p.book.Shrinks(discarded) {
+		p.book.Growth = topology.GrowthCounted
+	}
+	layout := topology.GrownLayout
+	for group := topology.GroupID(len(p.book.AddedNodes)); p.book.Growth != topology.GrowthNone && int(group) < p.book.CountGroups(layout); group++ {
+		address := *p.book.Find(layout.Owner(group, 0))
+		switch added := discarded.Find(layout.Owner(group, topology.GrowableReplicas)); {
+		case address.IsRetired():
+		case added != nil:
+			address = *added
+			address.Keys = topology.KeyState{Hash: added.Keys.Hash}
+		default:
+			address.Keys, address.MinProgress = topology.KeyState{MinGeneration: 1, AwaitsReplacement: true}, topology.Progress{}
+		}
+		p.book.AddedNodes = append(p.book.AddedNodes, address)
 	}
 }
 
 // classifyGroups appends to p.book the groups of discarded that may be activated, and decides what becomes of each.
 func (p *rotationPlan) classifyGroups(layout topology.Layout, discarded *topology.AddressBook, states groupStates) {
-	ownCount := len(p.book.Nodes) / layout.Replicas
-	for group := range topology.GroupID(len(discarded.Nodes) / layout.Replicas) {
+	ownCount := p.book.CountGroups(layout)
+	for group := range topology.GroupID(discarded.CountGroups(layout)) {
 		if states.isInactive(group) {
 			break
 		}
 		isAdded := int(group) >= ownCount
 		if isAdded {
-			for _, address := range discarded.Nodes[layout.Owner(group, 0):][:layout.Replicas] {
+			for _, address := range discarded.Nodes[layout.Owner(group, 0):][:layout.CountInitialOwners()] {
 				address.Keys, address.MinProgress = topology.KeyState{Hash: address.Keys.Hash}, topology.Progress{}
 				p.book.Nodes = append(p.book.Nodes, address)
 			}
@@ -166,10 +190,11 @@ func (p *rotationPlan) classifyPendingGroups(layout topology.Layout, pending []t
 
 // surveyAddedNodes returns a copy of a that has the addresses of planned and the further ones of discarded, and statuses with those of the added nodes.
 // These may be a thief's, so their replies discard none of statuses, and neither their errors nor their books stop the rotation.
-func (a *Admin) surveyAddedNodes(ctx context.Context, planned []topology.Address, discarded *topology.AddressBook, statuses []statusReply) (*Admin, []statusReply) {
+func (a *Admin) surveyAddedNodes(ctx context.Context, planned, discarded *topology.AddressBook, statuses []statusReply) (*Admin, []statusReply) {
 	extended := &Admin{Observer: a.Observer, mesh: a.mesh, identity: a.identity}
-	extended.addresses = slices.Concat(planned, discarded.Nodes[min(len(planned), len(discarded.Nodes)):])
-	joined := slices.Concat(statuses, extended.fetchStatuses(ctx, listNodeRange(topology.NodeID(len(a.addresses)), len(extended.addresses)-len(a.addresses))))
+	extended.addresses, extended.layout = *planned, planned.GetLayout(a.mesh.Genesis.Replicas)
+	extended.addresses.Extend(discarded)
+	joined := slices.Concat(statuses, extended.fetchStatuses(ctx, omitNodes(extended.addresses.ListMembers(), a.addresses.ListMembers())))
 	extended.discardRevokedReplies(joined)
 	copy(joined, statuses)
 	return extended, joined
@@ -183,13 +208,13 @@ func (a *Admin) revokeUnconfirmedKeys(plan *rotationPlan, statuses []statusReply
 	answering := listAnswering(statuses)
 	var groups, lostGroups []topology.GroupID
 	var revoked []topology.NodeID
-	for group := range topology.GroupID(len(plan.book.Nodes) / a.layout.Replicas) {
+	for group := range topology.GroupID(plan.book.CountGroups(a.layout)) {
 		if plan.book.IsRetired(a.layout, group) || a.hasMajority(answering, group) {
 			continue
 		}
 		groups = append(groups, group)
 		for _, node := range a.listOwners(group) {
-			plan.book.Nodes[node].Keys = topology.KeyState{MinGeneration: generation, AwaitsReplacement: true, MayStillRun: true}
+			plan.book.Find(node).Keys = topology.KeyState{MinGeneration: generation, AwaitsReplacement: true, MayStillRun: true}
 			if !slices.Contains(reinstated, node) {
 				revoked = append(revoked, node)
 			}
@@ -215,14 +240,15 @@ func (a *Admin) revokeUnconfirmedKeys(plan *rotationPlan, statuses []statusReply
 
 // buildReportedBook returns book with the revocations that nodes have taken from a divergent book or may have, or nil if there are none beyond known.
 func (a *Admin) buildReportedBook(statuses []statusReply, book *topology.AddressBook, known []*topology.AddressBook) *topology.AddressBook {
-	reported, discarded := &topology.AddressBook{Version: a.mesh.AddressBook.Version, Nodes: slices.Clone(book.Nodes)}, joinAddressBooks(known)
+	reported, discarded := book.Clone(), joinAddressBooks(known)
+	reported.Version = a.mesh.AddressBook.Version
 	for node, generation := range a.joinPossibleGenerations(statuses) {
 		// Generation 1 is a revocation in the registry log, which a rotation does not undo.
-		if int(node) < len(book.Nodes) && generation > max(book.GetKeys(node).MinGeneration, discarded.GetKeys(node).MinGeneration, 1) {
-			reported.Nodes[node].Keys = topology.KeyState{MinGeneration: generation}
+		if book.Has(node) && generation > max(book.GetKeys(node).MinGeneration, discarded.GetKeys(node).MinGeneration, 1) {
+			reported.Find(node).Keys = topology.KeyState{MinGeneration: generation}
 		}
 	}
-	if slices.Equal(reported.Nodes, book.Nodes) {
+	if reported.HasSameNodes(book) {
 		return nil
 	}
 	return reported
@@ -232,17 +258,17 @@ func (a *Admin) buildReportedBook(statuses []statusReply, book *topology.Address
 func joinAddressBooks(books []*topology.AddressBook) *topology.AddressBook {
 	joined := new(topology.AddressBook)
 	for _, book := range books {
-		joined.Version = max(joined.Version, book.Version)
-		joined.Nodes = append(joined.Nodes, book.Nodes[min(len(joined.Nodes), len(book.Nodes)):]...)
-		for index, address := range book.Nodes {
-			keys := joined.Nodes[index].Keys
+		joined.Version, joined.Growth = max(joined.Version, book.Version), max(joined.Growth, book.Growth)
+		joined.Extend(book)
+		for node, address := range book.All() {
+			keys := joined.GetKeys(node)
 			if address.Keys.MinGeneration > keys.MinGeneration {
 				keys = address.Keys
 			}
 			if book.Version == joined.Version {
-				joined.Nodes[index] = address
+				*joined.Find(node) = *address
 			}
-			joined.Nodes[index].Keys = keys
+			joined.Find(node).Keys = keys
 		}
 	}
 	return joined
@@ -250,12 +276,12 @@ func joinAddressBooks(books []*topology.AddressBook) *topology.AddressBook {
 
 // keepRevocations copies the revocations of discarded, and returns their nodes.
 func (p *rotationPlan) keepRevocations(discarded *topology.AddressBook) []topology.NodeID {
-	nodes := slices.DeleteFunc(p.book.ListMissingRevocations(discarded), func(id topology.NodeID) bool { return int(id) >= len(p.book.Nodes) })
+	nodes := slices.DeleteFunc(p.book.ListMissingRevocations(discarded), func(id topology.NodeID) bool { return !p.book.Has(id) })
 	for _, id := range nodes {
 		keys := discarded.GetKeys(id)
 		// A higher generation, as in a retirement of a group that is in use, would also revoke later replacements.
 		keys.MinGeneration, keys.MayStillRun = min(keys.MinGeneration, topology.GetMaxKeyGeneration(discarded.Version)), true
-		p.book.Nodes[id].Keys = keys
+		p.book.Find(id).Keys = keys
 	}
 	return nodes
 }

@@ -49,7 +49,7 @@ func (a *Admin) fetchUnknownBooks(ctx context.Context, statuses []statusReply) (
 			continue
 		}
 		isInUse = isInUse || book.Includes(own)
-		if book.Version > own.Version || !own.Includes(book) || book.Version == own.Version && !slices.Equal(book.Nodes, own.Nodes) {
+		if book.Version > own.Version || !own.Includes(book) || book.Version == own.Version && !book.HasSameNodes(own) {
 			books = append(books, unknownBook{book, result.node})
 		}
 	}
@@ -116,7 +116,7 @@ func (a *Admin) mergeAddressBooks(ctx context.Context, statuses []statusReply) (
 
 // warnAboutRepeatedReplacements names the nodes to which each book has given another key. The books do not say which is the later one.
 func (a *Admin) warnAboutRepeatedReplacements(book, other *topology.AddressBook) {
-	for node := range topology.NodeID(len(book.Nodes)) {
+	for node := range book.All() {
 		first, second := book.GetKeys(node).MinGeneration, other.GetKeys(node).MinGeneration
 		if kept := max(first, second); first != second && min(first, second) > 0 && !kept.IsRetired() {
 			a.ReportProgress("warning: the address books have the key generations %d and %d for %s, and a merge keeps %d; replace the node again if its newest machine exits", first, second, node, kept)

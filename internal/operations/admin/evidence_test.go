@@ -16,7 +16,7 @@ func TestPollUsesTheNewestObserverAfterAFailedRead(t *testing.T) {
 	newObserver := func(onDial func()) *Observer {
 		return &Observer{
 			Options:   Options{Timeout: pollTimeout, ReportProgress: func(string, ...any) {}},
-			addresses: []topology.Address{{API: "127.0.0.1"}},
+			addresses: topology.AddressBook{Nodes: []topology.Address{{API: "127.0.0.1"}}},
 			http: &http.Client{Transport: &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) {
 				onDial()
 				return nil, errors.New("unreachable")

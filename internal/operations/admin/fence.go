@@ -30,7 +30,7 @@ func (a *Admin) keepLateRevocations(ctx context.Context) error {
 	late, book := a.joinReportedGenerations(statuses), &a.mesh.AddressBook
 	maps.DeleteFunc(late, func(node topology.NodeID, generation topology.KeyGeneration) bool {
 		// Generation 1 is a revocation in the registry log, which a rotation does not undo.
-		return int(node) >= len(book.Nodes) || generation <= max(book.GetKeys(node).MinGeneration, 1)
+		return !book.Has(node) || generation <= max(book.GetKeys(node).MinGeneration, 1)
 	})
 	if len(late) == 0 {
 		return nil

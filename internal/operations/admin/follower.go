@@ -59,8 +59,8 @@ func (f *follower) loadFiles() error {
 		return err
 	}
 	f.tlsConfig, f.directoryEndpoints = tlsCredentials.ClientConfig(), nil
-	for index, address := range mesh.AddressBook.Nodes {
-		f.revocations.RevokeBelow(topology.NodeID(index).String(), address.Keys.MinGeneration)
+	for node, address := range mesh.AddressBook.All() {
+		f.revocations.RevokeBelow(node.String(), address.Keys.MinGeneration)
 		if !address.IsRetired() {
 			f.directoryEndpoints = append(f.directoryEndpoints, address.API)
 		}
@@ -72,7 +72,7 @@ func (f *follower) loadFiles() error {
 func (f *follower) newObserver(endpoints []string) *Observer {
 	observer := &Observer{Options: f.options, http: newHTTPClient(f.revocations.RestrictConfig(f.tlsConfig))}
 	for _, endpoint := range endpoints {
-		observer.addresses = append(observer.addresses, topology.Address{API: endpoint})
+		observer.addresses.Nodes = append(observer.addresses.Nodes, topology.Address{API: endpoint})
 	}
 	return observer
 }

@@ -42,7 +42,7 @@ func (a *Admin) fetchGroupStates(ctx context.Context, statuses []statusReply, di
 		return states
 	}
 	states.retirable = findUnusedGroups(state, true)
-	for group := range topology.GroupID(len(discarded.Nodes) / a.layout.Replicas) {
+	for group := range topology.GroupID(discarded.CountGroups(a.layout)) {
 		if discarded.IsRetired(a.layout, group) && !states.retirable[group] && !a.mesh.AddressBook.IsRetired(a.layout, group) {
 			// The disks may be older than the drain or the prunes, which the restore then replays.
 			if err := appendCompletedEntries(state, reader.fetchLostEntries(ctx, statuses, state)); err == nil {

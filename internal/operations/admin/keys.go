@@ -11,11 +11,11 @@ import (
 )
 
 // rejectRevokedServers returns a copy of config that also rejects the node keys
-// which addresses revoke.
-func rejectRevokedServers(config *tls.Config, addresses []topology.Address) *tls.Config {
+// which book revokes.
+func rejectRevokedServers(config *tls.Config, book *topology.AddressBook) *tls.Config {
 	revocations := new(credentials.NodeRevocations)
-	for index, address := range addresses {
-		revocations.RevokeBelow(topology.NodeID(index).String(), address.Keys.MinGeneration)
+	for node, address := range book.All() {
+		revocations.RevokeBelow(node.String(), address.Keys.MinGeneration)
 	}
 	return revocations.RestrictConfig(config)
 }
@@ -52,7 +52,7 @@ func (o *Observer) discardRevokedReplies(replies []statusReply) {
 	}
 	for index, status := range replies {
 		keys := reported[status.node.String()]
-		if known := o.addresses[status.node].Keys; known.MinGeneration > keys.MinGeneration {
+		if known := o.addresses.Find(status.node).Keys; known.MinGeneration > keys.MinGeneration {
 			keys = known
 		}
 		switch isRevoked := keys.IsRevoked(topology.KeyGeneration(status.response.GetKeyGeneration())); {

@@ -57,7 +57,7 @@ func startFakeGroup(t *testing.T, owner fakeOwner) *Admin {
 		server.Config.ErrorLog = log.New(io.Discard, "", 0) // A scan cancels the handshakes that it does not need.
 		server.StartTLS()
 		t.Cleanup(server.Close)
-		observer.addresses, observer.http = append(observer.addresses, topology.Address{API: server.Listener.Addr().String()}), server.Client()
+		observer.addresses.Nodes, observer.http = append(observer.addresses.Nodes, topology.Address{API: server.Listener.Addr().String()}), server.Client()
 	}
 	return &Admin{Observer: observer}
 }

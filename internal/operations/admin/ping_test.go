@@ -25,7 +25,7 @@ func TestSilentConnectionFailsBeforeTheDefaultTimeout(t *testing.T) {
 		local, remote := net.Pipe()
 		defer remote.Close()
 		go func() { _, _ = io.Copy(io.Discard, tls.Server(remote, server.TLS)) }()
-		observer := &Observer{addresses: []topology.Address{{API: "127.0.0.1"}}, http: newHTTPClient(server.Client().Transport.(*http.Transport).TLSClientConfig)}
+		observer := &Observer{addresses: topology.AddressBook{Nodes: []topology.Address{{API: "127.0.0.1"}}}, http: newHTTPClient(server.Client().Transport.(*http.Transport).TLSClientConfig)}
 		transport := observer.http.Transport.(*http.Transport)
 		transport.DialTLSContext = func(ctx context.Context, _, address string) (net.Conn, error) {
 			return dial.NewTLSHandshake(address, transport.TLSClientConfig.Clone())(ctx, local)

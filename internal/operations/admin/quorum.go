@@ -45,7 +45,7 @@ func (a *Admin) waitForQuorum(ctx context.Context, fetch func(context.Context) (
 // those that answered in statuses with a key that the book leaves valid. Without a majority, the error wraps errUncommitted.
 func (a *Admin) commitAddressBook(ctx context.Context, statuses []statusReply) (holders []topology.NodeID, err error) {
 	eligible := slices.DeleteFunc(listAnswering(statuses), func(node topology.NodeID) bool {
-		return a.addresses[node].Keys.IsRevoked(topology.KeyGeneration(findStatus(statuses, node).response.KeyGeneration))
+		return a.addresses.Find(node).Keys.IsRevoked(topology.KeyGeneration(findStatus(statuses, node).response.KeyGeneration))
 	})
 	_ = a.waitUntil(ctx, func() error { // holders has the result.
 		var stored []topology.NodeID

@@ -27,7 +27,7 @@ func OpenReader(ctx context.Context, meshDirectory string, options Options) (*Ad
 	if err != nil {
 		return nil, err
 	}
-	mesh.AddressBook.Nodes = observer.addresses
+	mesh.AddressBook = observer.addresses
 	return &Admin{Observer: *observer, mesh: mesh, isReader: true}, nil
 }
 
@@ -67,7 +67,7 @@ func openAdminReader(ctx context.Context, meshDirectory string, options Options,
 
 // useCredentials makes later calls with credentials.
 func (a *Admin) useCredentials(tlsCredentials *credentials.Credentials) {
-	a.identity, a.http = tlsCredentials.Identity(), newHTTPClient(rejectRevokedServers(tlsCredentials.ClientConfig(), a.addresses))
+	a.identity, a.http = tlsCredentials.Identity(), newHTTPClient(rejectRevokedServers(tlsCredentials.ClientConfig(), &a.addresses))
 	a.signKeyHolder()
 }
 

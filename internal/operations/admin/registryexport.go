@@ -49,7 +49,7 @@ func (o *Observer) NewExporter() *Exporter {
 func PollExporter(ctx context.Context, meshDirectory string, options Options, poll func(context.Context, *Exporter) error) error {
 	exporter := &Exporter{hedgeDelay: exportHedgeDelay}
 	return pollRegistryGroup(ctx, meshDirectory, options, exportPollInterval, func(ctx context.Context, observer *Observer) (bool, error) {
-		if exporter.observer = observer; len(exporter.owners) != len(observer.addresses) {
+		if exporter.observer = observer; len(exporter.owners) != len(observer.addresses.Nodes) {
 			exporter.owners = observer.listNodes()
 		}
 		err := poll(ctx, exporter)

@@ -60,11 +60,11 @@ func (a *Admin) RetireGroups(ctx context.Context, groups []topology.GroupID) (*R
 }
 
 func (o *Observer) isRetired(group topology.GroupID) bool {
-	return o.addresses[o.layout.Owner(group, 0)].IsRetired()
+	return o.addresses.Find(o.layout.Owner(group, 0)).IsRetired()
 }
 
 // getGroupCount includes the retired groups, whose IDs are never reused.
-func (o *Observer) getGroupCount() int { return len(o.addresses) / o.layout.Replicas }
+func (o *Observer) getGroupCount() int { return o.addresses.CountGroups(o.layout) }
 
 func (o *Observer) checkGroupExists(group topology.GroupID) error {
 	if int(group) >= o.getGroupCount() {

@@ -20,7 +20,7 @@ func (a *Admin) revokeNode(ctx context.Context, id topology.NodeID, confirm Conf
 	}
 	var clientErr error // It must not keep the revocation from the nodes.
 	// Nodes can report a later key than the revoked ones, from another copy of the admin directory.
-	if keys := a.addresses[id].Keys; keys.AwaitsReplacement && a.mesh.ReportedGenerations[id] <= keys.MinGeneration {
+	if keys := a.addresses.Find(id).Keys; keys.AwaitsReplacement && a.mesh.ReportedGenerations[id] <= keys.MinGeneration {
 		clientErr = a.mesh.UpdateClientDirectory()
 	} else if err := a.confirmNodeRevocation(ctx, statuses, id, confirm); err != nil {
 		return nil, err
@@ -33,11 +33,11 @@ func (a *Admin) revokeNode(ctx context.Context, id topology.NodeID, confirm Conf
 		return nil, errors.Join(fmt.Errorf("the revocation of %s is not confirmed: %w", id, err), clientErr)
 	}
 	for _, node := range a.listNodes() {
-		if !slices.Contains(holders, node) && !a.addresses[node].Keys.AwaitsReplacement {
+		if !slices.Contains(holders, node) && !a.addresses.Find(node).Keys.AwaitsReplacement {
 			warnings = append(warnings, fmt.Sprintf("%s does not answer; it rejects the key once it has caught up", node))
 		}
 	}
-	group := a.layout.Group(id)
+	group := a.getGroup(id)
 	if !a.hasMajority(holders, group) {
 		warnings = append(warnings, fmt.Sprintf("the revocation is incomplete: %d nodes of group %d have it, so the others may still form a majority with the key; "+
 			"run this command again once %d answer", a.countOwners(holders, group), group, a.layout.Majority()))
@@ -74,7 +74,7 @@ func (a *Admin) checkReplacedMachines(groups []topology.GroupID, confirmedStoppe
 	var names []string
 	for _, group := range groups {
 		unconfirmed := slices.DeleteFunc(a.listOwners(group), func(id topology.NodeID) bool {
-			return !a.addresses[id].Keys.MayStillRun || slices.Contains(confirmedStopped, id)
+			return !a.addresses.Find(id).Keys.MayStillRun || slices.Contains(confirmedStopped, id)
 		})
 		if len(unconfirmed) >= a.layout.Majority() {
 			for _, id := range unconfirmed {
@@ -91,7 +91,7 @@ func (a *Admin) checkReplacedMachines(groups []topology.GroupID, confirmedStoppe
 
 // recordStoppedMachines saves the confirmation, so that no later restore asks again.
 func (a *Admin) recordStoppedMachines(ctx context.Context, confirmedStopped []topology.NodeID) error {
-	if !slices.ContainsFunc(confirmedStopped, func(id topology.NodeID) bool { return a.addresses[id].Keys.MayStillRun }) {
+	if !slices.ContainsFunc(confirmedStopped, func(id topology.NodeID) bool { return a.addresses.Find(id).Keys.MayStillRun }) {
 		return nil
 	}
 	_, err := a.changeTopology(ctx, func([]statusReply) ([]topology.NodeID, error) { return nil, a.mesh.ConfirmStopped(confirmedStopped) })

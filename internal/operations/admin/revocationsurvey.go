@@ -37,7 +37,7 @@ type revocationSurvey struct {
 func (o *Observer) learnRevocations(ctx context.Context, replicas int, needsMajority bool) (hasRevocations bool, err error) {
 	survey := &revocationSurvey{observer: o, replicas: replicas, servers: map[string]*x509.Certificate{}}
 	for _, id := range o.listNodes() {
-		survey.endpoints = append(survey.endpoints, o.addresses[id].API)
+		survey.endpoints = append(survey.endpoints, o.addresses.Find(id).API)
 	}
 	timeout, cancel := o.startTimeout(ctx)
 	defer cancel()
@@ -96,7 +96,7 @@ func (s *revocationSurvey) askEndpoint(ctx context.Context, endpoint string) (is
 	var leaf *x509.Certificate
 	ctx = withServerCertificate(ctx, &leaf)
 	single := *s.observer
-	single.addresses = []topology.Address{{API: endpoint}}
+	single.addresses = topology.AddressBook{Nodes: []topology.Address{{API: endpoint}}}
 	result := callEach(ctx, &single, single.listNodes(), nodeClient.GetTopology, &qcmeshv1.GetTopologyRequest{PlacementOffset: math.MaxUint32})[0]
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

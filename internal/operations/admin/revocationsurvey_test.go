@@ -22,7 +22,7 @@ func TestRevocationSurveyHasOneTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		observer := &Observer{
 			Options:   Options{Timeout: 8 * time.Second, ReportProgress: t.Logf},
-			addresses: []topology.Address{{API: "127.0.0.1:1"}}, http: &http.Client{Transport: pausedTransport{}},
+			addresses: topology.AddressBook{Nodes: []topology.Address{{API: "127.0.0.1:1"}}}, http: &http.Client{Transport: pausedTransport{}},
 		}
 		start := time.Now()
 		if _, err := observer.learnRevocations(t.Context(), 1, true); err == nil || time.Since(start) != observer.Timeout {

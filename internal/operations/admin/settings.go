@@ -23,7 +23,7 @@ func (a *Admin) describeGenesisMismatch(ctx context.Context) string {
 	switch remote, err := a.FetchTopology(ctx); {
 	case err == nil && remote.Mesh != local.Anchor.Mesh:
 		return fmt.Sprintf(`"mesh" in %s is %q, but the nodes have %q`, path, local.Anchor.Mesh, remote.Mesh)
-	case err == nil && int(remote.Replicas) != local.Replicas:
+	case err == nil && int(remote.Replicas) != local.Replicas && remote.GrowthStep == 0:
 		return fmt.Sprintf(`"replicas" in %s is %d, but the nodes have %d`, path, local.Replicas, remote.Replicas)
 	}
 	return fmt.Sprintf(`the log starts from "authorityPublicKey", "recoveryPublicKey" and "initialGroupCount", so check that %s has the nodes' values`, path)

@@ -166,7 +166,7 @@ func (o *Observer) summarizeGroup(owners []statusReply) GroupStatus {
 	group := GroupStatus{ID: o.layout.Group(owners[0].node), Health: Unavailable}
 	ready := listReady(owners)
 	for _, owner := range owners {
-		address, response := o.addresses[owner.node], owner.response
+		address, response := *o.addresses.Find(owner.node), owner.response
 		node := NodeStatus{
 			ID: owner.node.String(), Endpoint: address.API, Site: address.Site,
 			Revoked: errors.Is(owner.err, credentials.ErrRevoked), PeerProtocol: getPeerProtocol(owner),
@@ -339,7 +339,7 @@ func (o *Observer) CheckDomainSafeToStop(ctx context.Context, name string) (Stop
 			return check, err
 		}
 	}
-	ids, err := meshdirectory.FailureDomain{HostName: name, Site: name}.SelectNodes(current.addresses)
+	ids, err := meshdirectory.FailureDomain{HostName: name, Site: name}.SelectNodes(&current.addresses)
 	if err != nil {
 		return check, err
 	}

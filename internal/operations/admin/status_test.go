@@ -16,7 +16,7 @@ import (
 )
 
 func TestOwnersThatAreCutOffDoNotCount(t *testing.T) {
-	observer := &Observer{layout: topology.Layout{Replicas: 5}, addresses: make([]topology.Address, 5)}
+	observer := &Observer{layout: topology.Layout{Replicas: 5}, addresses: topology.AddressBook{Nodes: make([]topology.Address, 5)}}
 	var owners []statusReply
 	for node := range topology.NodeID(5) {
 		owners = append(owners, statusReply{node: node, response: &qcmeshv1.GetStatusResponse{Ready: true}})
@@ -30,7 +30,7 @@ func TestOwnersThatAreCutOffDoNotCount(t *testing.T) {
 }
 
 func TestEarlyVoterDoesNotMakeAPeerSafeToStop(t *testing.T) {
-	observer := &Observer{layout: topology.Layout{Replicas: 5}, addresses: make([]topology.Address, 5)}
+	observer := &Observer{layout: topology.Layout{Replicas: 5}, addresses: topology.AddressBook{Nodes: make([]topology.Address, 5)}}
 	var owners []statusReply
 	for node := range topology.NodeID(5) {
 		owners = append(owners, statusReply{node: node, response: &qcmeshv1.GetStatusResponse{Ready: node < 3, VotesEarly: node == 3}})
@@ -53,7 +53,7 @@ func TestToleratedFailuresAgreeWithTheStopCheck(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 400 {
 		replicas := 1 + random.IntN(7)
-		observer := &Observer{layout: topology.Layout{Replicas: replicas}, addresses: make([]topology.Address, replicas)}
+		observer := &Observer{layout: topology.Layout{Replicas: replicas}, addresses: topology.AddressBook{Nodes: make([]topology.Address, replicas)}}
 		owners := make([]statusReply, replicas)
 		for index := range owners {
 			owners[index] = statusReply{node: topology.NodeID(index), response: &qcmeshv1.GetStatusResponse{Ready: random.IntN(8) > 0, PeerProtocol: wire.Protocol}}

@@ -18,8 +18,7 @@ import (
 
 // bookSource describes the address book that an Observer's addresses come from.
 type bookSource struct {
-	version       uint64
-	isFirstFormat bool
+	version uint64
 	// anchor is nil without an admin directory. The addresses then come from GetTopology.
 	anchor *authority.Anchor
 	chain  authority.Chain
@@ -69,14 +68,23 @@ func (o *Observer) fetchPublicAddresses(ctx context.Context, nodes []topology.No
 	if err != nil {
 		return err
 	}
-	o.layout, o.addresses, o.book.version = topology.Layout{Replicas: int(response.Replicas)}, nil, response.AddressBookVersion
-	for _, node := range response.Nodes {
+	book := topology.AddressBook{Growth: topology.GrowthStep(response.GrowthStep)}
+	layout := book.GetLayout(int(response.Replicas))
+	if layout.Replicas < 1 || len(response.Nodes)%layout.Replicas != 0 {
+		return fmt.Errorf("a node lists %d nodes in groups of %d", len(response.Nodes), layout.Replicas)
+	}
+	for index, node := range response.Nodes {
 		address := topology.Address{API: node.Endpoint, Site: node.Site}
 		if slices.Contains(response.RetiredGroups, node.Group) {
 			address = topology.Address{Keys: topology.KeyState{MinGeneration: topology.RetiredGeneration}}
 		}
-		o.addresses = append(o.addresses, address)
+		if index%layout.Replicas < layout.CountInitialOwners() {
+			book.Nodes = append(book.Nodes, address)
+		} else {
+			book.AddedNodes = append(book.AddedNodes, address)
+		}
 	}
+	o.layout, o.addresses, o.book.version = layout, book, response.AddressBookVersion
 	return nil
 }
 
@@ -89,11 +97,16 @@ func (o *Observer) fetchSignedAddresses(ctx context.Context, nodes []topology.No
 	if err != nil {
 		return err
 	}
-	if err := book.CheckIncludes(&topology.AddressBook{Nodes: o.addresses, IsFirstFormat: o.book.isFirstFormat}); err != nil {
+	if err := book.CheckIncludes(&o.addresses); err != nil {
 		return fmt.Errorf("version %d %w, and %w", book.Version, errDivergentBook, err)
 	}
-	o.addresses, o.book.version, o.book.isFirstFormat, o.book.signed = book.Nodes, book.Version, book.IsFirstFormat, response.SignedAddressBook
+	o.useAddressBook(book)
+	o.book.signed = response.SignedAddressBook
 	return nil
+}
+
+func (o *Observer) useAddressBook(book *topology.AddressBook) {
+	o.addresses, o.book.version, o.layout = *book, book.Version, book.GetLayout(o.layout.CountInitialOwners())
 }
 
 // adoptAddressBook gives the admin directory the mesh's newest address book, and returns the statuses of its nodes.

@@ -68,7 +68,7 @@ type TopologyChange struct {
 func (a *Admin) describeNodes(ids []topology.NodeID) []Node {
 	nodes := make([]Node, len(ids))
 	for index, id := range ids {
-		nodes[index] = Node{ID: id.String(), Address: a.addresses[id]}
+		nodes[index] = Node{ID: id.String(), Address: *a.addresses.Find(id)}
 	}
 	return nodes
 }
@@ -153,7 +153,7 @@ func (a *Admin) AddNodes(ctx context.Context, nodeCount int, hosts []meshdirecto
 	if err != nil {
 		return nil, err
 	}
-	if err := a.finishActivatedAddition(ctx, statuses); err != nil {
+	if err := cmp.Or(a.checkGrowthFinished(), a.finishActivatedAddition(ctx, statuses)); err != nil {
 		return nil, err
 	}
 	var warnings []string
@@ -206,24 +206,24 @@ func (a *Admin) findActivatedGroupCount(ctx context.Context, statuses []statusRe
 
 // ReplaceNodes prepares the nodes that plan selects from the newest addresses to start on their new hosts
 // with empty disks, and publishes their addresses. It does not need the registry group.
-func (a *Admin) ReplaceNodes(ctx context.Context, plan func([]topology.Address) ([]meshdirectory.Replacement, error), confirm ConfirmFunc) (*TopologyChange, error) {
+func (a *Admin) ReplaceNodes(ctx context.Context, plan func(*topology.AddressBook) ([]meshdirectory.Replacement, error), confirm ConfirmFunc) (*TopologyChange, error) {
 	var ids []topology.NodeID
 	change, err := a.changeTopology(ctx, func(statuses []statusReply) ([]topology.NodeID, error) {
-		replacements, err := plan(a.addresses)
+		replacements, err := plan(&a.addresses)
 		if err != nil {
 			return nil, err
 		}
 		for _, replacement := range replacements {
 			id := replacement.Node
-			if a.addresses[id].IsRetired() {
+			if a.addresses.Find(id).IsRetired() {
 				return nil, fmt.Errorf("%s: %w", id, errRetired)
 			}
-			if findStatus(statuses, id).err == nil {
-				return nil, fmt.Errorf("%s is running at %s; check `qcmesh status --safe-to-stop %[1]s` and stop it first", id, a.addresses[id].API)
+			if a.isRunning(ctx, statuses, id) {
+				return nil, fmt.Errorf("%s is running at %s; check `qcmesh status --safe-to-stop %[1]s` and stop it first", id, a.addresses.Find(id).API)
 			}
 			ids = append(ids, id)
 		}
-		if err := a.confirmReplacements(ctx, statuses, ids, confirm); err != nil {
+		if err := a.confirmReplacements(ctx, statuses, slices.DeleteFunc(slices.Clone(ids), a.isUncounted), confirm); err != nil {
 			return nil, err
 		}
 		return ids, a.mesh.ReplaceNodes(replacements)
@@ -232,6 +232,14 @@ func (a *Admin) ReplaceNodes(ctx context.Context, plan func([]topology.Address) 
 		change.Warnings = append(change.Warnings, a.listAnchorWarnings(ids[0])...)
 	}
 	return change, err
+}
+
+// isRunning also asks an added owner that statuses lack, because it counts in no quorum yet.
+func (a *Admin) isRunning(ctx context.Context, statuses []statusReply, id topology.NodeID) bool {
+	if a.isUncounted(id) {
+		statuses = a.fetchStatuses(ctx, []topology.NodeID{id})
+	}
+	return findStatus(statuses, id).err == nil
 }
 
 func (a *Admin) changeTopology(ctx context.Context, change func([]statusReply) ([]topology.NodeID, error)) (*TopologyChange, error) {
@@ -322,9 +330,7 @@ func (a *Admin) publishChange(ctx context.Context, statuses []statusReply) (warn
 	return warnings, err
 }
 
-func (a *Admin) useOwnAddressBook() {
-	a.addresses, a.book.version = a.mesh.AddressBook.Nodes, a.mesh.AddressBook.Version
-}
+func (a *Admin) useOwnAddressBook() { a.useAddressBook(&a.mesh.AddressBook) }
 
 // publishAddressBook returns the nodes that have stored the address
 // book. They gossip it to the others. It fails if a node rejects the book.
@@ -332,7 +338,7 @@ func (a *Admin) publishAddressBook(ctx context.Context) (stored []topology.NodeI
 	for _, result := range a.installAddressBook(ctx) {
 		if result.err == nil {
 			stored = append(stored, result.node)
-		} else if connect.CodeOf(result.err) == connect.CodeInvalidArgument && !a.addresses[result.node].Keys.AwaitsReplacement {
+		} else if connect.CodeOf(result.err) == connect.CodeInvalidArgument && !a.addresses.Find(result.node).Keys.AwaitsReplacement {
 			rejection = fmt.Errorf("the admin directory has address book version %d, but %s rejects it: %w; run `qcmesh topology activate`", a.book.version, result.node, result.err)
 		}
 	}
@@ -365,9 +371,8 @@ func (a *Admin) ActivateGroups(ctx context.Context) ([]topology.GroupID, error) 
 		return nil, err
 	}
 	added := slices.DeleteFunc(a.listGroups(), func(group topology.GroupID) bool { return int(group) < state.GroupCount() })
-	nodes := a.listNodes()
 	defer a.StartVouching(ctx)()
-	if err := a.waitForNodes(ctx, nodes[len(nodes)-len(added)*a.layout.Replicas:], checkReady); err != nil {
+	if err := a.waitForNodes(ctx, a.listOwnersOfGroups(added), checkReady); err != nil {
 		return nil, fmt.Errorf("every added node must be ready: %w", err)
 	}
 	if err := a.mesh.FinishPendingAddition(); err != nil {

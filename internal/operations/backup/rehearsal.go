@@ -64,7 +64,7 @@ func (b *Backup) Rehearse(ctx context.Context, options RehearsalOptions) (*Rehea
 	addresses, history := b.listAddresses(), b.getCurrentHistory()
 	result := &Rehearsal{
 		Directory: options.Directory, Mesh: "rehearsal-" + strings.ToLower(rand.Text()[:12]),
-		NodeCount: cmp.Or(options.NodeCount, len(addresses)), Replicas: history.Genesis.Replicas,
+		NodeCount: cmp.Or(options.NodeCount, len(addresses)), Replicas: b.book.GetLayout(history.Genesis.Replicas).Replicas,
 	}
 	if err := config.ValidateNodeCount(result.NodeCount, result.Replicas); err != nil {
 		return nil, err
@@ -91,7 +91,13 @@ func (b *Backup) Rehearse(ctx context.Context, options RehearsalOptions) (*Rehea
 
 // listAddresses omits the retired nodes.
 func (b *Backup) listAddresses() []topology.Address {
-	return slices.DeleteFunc(slices.Clone(b.book.Nodes), func(address topology.Address) bool { return address.IsRetired() })
+	var addresses []topology.Address
+	for _, node := range b.book.ListMembers() {
+		if address := b.book.Find(node); !address.IsRetired() {
+			addresses = append(addresses, *address)
+		}
+	}
+	return addresses
 }
 
 // reserveOtherPorts returns ports for nodeCount nodes that none of addresses has, on any host.

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
@@ -138,10 +139,10 @@ func (ca *CA) WithValidity(validity time.Duration) *CA {
 	return &copied
 }
 
-// WithReplicas returns a copy of ca that states the group size in each node's certificate.
-func (ca *CA) WithReplicas(replicas int) *CA {
+// WithLayout returns a copy of ca that states the group size in each node's certificate.
+func (ca *CA) WithLayout(layout topology.Layout) *CA {
 	copied := *ca
-	copied.Replicas = replicas
+	copied.Replicas, copied.AddedOwnerCount = layout.Replicas, layout.CountAddedOwners()
 	return &copied
 }
 

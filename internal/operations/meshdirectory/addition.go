@@ -24,23 +24,34 @@ const (
 
 type addition struct {
 	FormatVersion int `json:"formatVersion"`
-	FirstNode     int `json:"firstNode"`
-	NodeCount     int `json:"nodeCount"`
+	// FirstNode and NodeCount describe the initial owners of the new groups.
+	FirstNode int `json:"firstNode"`
+	NodeCount int `json:"nodeCount"`
 	// Hosts is empty if the addition uses the mesh's current hosts.
 	Hosts []Host `json:"hosts"`
+}
+
+func (a *addition) listNodes(layout topology.Layout) (ids []topology.NodeID) {
+	for first := a.FirstNode; first < a.FirstNode+a.NodeCount; first += layout.CountInitialOwners() {
+		ids = append(ids, layout.ListOwners(layout.Group(topology.NodeID(first)))...)
+	}
+	return ids
 }
 
 // AddNodes writes the directories of nodeCount nodes in new groups, and a new
 // address book, and then calls publish. If hosts is empty, it uses the mesh's
 // current hosts. After an interrupted or failed call, an equal one returns the same nodes.
 func (m *Mesh) AddNodes(nodeCount int, hosts []Host, publish func() error) (ids []topology.NodeID, err error) {
-	adminDirectory := GetAdminDirectory(m.Directory)
-	requested := addition{FormatVersion: additionFormatVersion, NodeCount: nodeCount, Hosts: hosts}
+	adminDirectory, layout := GetAdminDirectory(m.Directory), m.GetLayout()
+	if err := config.ValidateNodeCount(nodeCount, layout.Replicas); err != nil {
+		return nil, err
+	}
+	requested := addition{FormatVersion: additionFormatVersion, NodeCount: nodeCount / layout.Replicas * layout.CountInitialOwners(), Hosts: hosts}
 	err = atomicfile.WithDirectoryLock(adminDirectory, func() error {
 		if err := m.changeAddressBook(func() error { return m.writeAddedNodes(&requested) }); err != nil {
 			return err
 		}
-		ids = m.ListNodes()[requested.FirstNode:][:nodeCount]
+		ids = requested.listNodes(layout)
 		if err := publish(); err != nil {
 			return err
 		}
@@ -109,19 +120,19 @@ func (m *Mesh) writeAddedNodes(requested *addition) error {
 	if err != nil {
 		return err
 	}
-	m.AddressBook.Nodes, err = m.placeAddedNodes(requested)
-	if err != nil {
+	ids := requested.listNodes(m.GetLayout())
+	if err := m.placeAddedNodes(ids, requested.Hosts); err != nil {
 		return err
 	}
 	if pending.FirstNode == requested.FirstNode {
 		// The interruption came before it, so no other node knows these directories.
-		for index := range pending.NodeCount {
-			if err := moveAside(config.GetNodeDirectory(m.Directory, topology.NodeID(pending.FirstNode+index)), "interrupted"); err != nil {
+		for _, id := range pending.listNodes(m.GetLayout()) {
+			if err := moveAside(config.GetNodeDirectory(m.Directory, id), "interrupted"); err != nil {
 				return err
 			}
 		}
 	}
-	for _, id := range m.ListNodes()[requested.FirstNode:] {
+	for _, id := range ids {
 		if directory := config.GetNodeDirectory(m.Directory, id); atomicfile.IsPresent(directory) {
 			return fmt.Errorf("%s exists, but the admin directory has only %d nodes; use the newest copy of the admin directory or, "+
 				"if %s has never run, move that directory away", directory, requested.FirstNode, id)
@@ -135,24 +146,43 @@ func (m *Mesh) writeAddedNodes(requested *addition) error {
 		return err
 	}
 	// The keys of an interrupted addition, or of a group that a rotation has dropped, have the names of the new nodes.
-	mayHaveUnlistedKeys := len(m.Authority.Chain) > 1 || atomicfile.IsPresent(m.getUnlistedGenerationPath())
-	if mayHaveUnlistedKeys || pending.FirstNode == requested.FirstNode {
-		if err := m.revokeUnlistedKeys(m.ListNodes()[requested.FirstNode:]); err != nil {
+	if m.mayHaveUnlistedKeys() || pending.FirstNode == requested.FirstNode {
+		if err := m.revokeUnlistedKeys(ids); err != nil {
 			return err
 		}
 	}
 	if err := atomicfile.WriteDurably(m.getPendingAdditionPath(), content); err != nil {
 		return err
 	}
-	return m.createNodes(topology.NodeID(requested.FirstNode), anchorDirectory)
+	return m.createNodes(ids, anchorDirectory)
 }
 
-func (m *Mesh) placeAddedNodes(requested *addition) ([]topology.Address, error) {
-	hosts := listHosts(m.AddressBook.Nodes)
-	if len(requested.Hosts) > 0 {
-		var err error
-		hosts, err = resolveNewHosts(requested.Hosts, hosts)
-		if err != nil {
+// placeAddedNodes appends the nodes ids, which form new groups, to m.AddressBook.
+func (m *Mesh) placeAddedNodes(ids []topology.NodeID, requestedHosts []Host) error {
+	hosts, err := m.chooseHosts(requestedHosts)
+	if err != nil {
+		return err
+	}
+	book, existing := &m.AddressBook, listAddresses(&m.AddressBook)
+	placed, err := PlaceNodes(existing, hosts, len(ids), m.GetLayout().Replicas, m.settings.BasePort)
+	if err != nil {
+		return err
+	}
+	for index, address := range placed[len(existing):] {
+		if ids[index].IsAdded() {
+			book.AddedNodes = append(book.AddedNodes, address)
+		} else {
+			book.Nodes = append(book.Nodes, address)
+		}
+	}
+	return nil
+}
+
+// chooseHosts returns the hosts for new nodes: requested, or else the mesh's current ones.
+func (m *Mesh) chooseHosts(requested []Host) (hosts []Host, err error) {
+	hosts = listHosts(listAddresses(&m.AddressBook))
+	if len(requested) > 0 {
+		if hosts, err = resolveNewHosts(requested, hosts); err != nil {
 			return nil, err
 		}
 	}
@@ -161,5 +191,5 @@ func (m *Mesh) placeAddedNodes(requested *addition) ([]topology.Address, error) 
 			return nil, err
 		}
 	}
-	return PlaceNodes(m.AddressBook.Nodes, hosts, requested.NodeCount, m.settings.Replicas, m.settings.BasePort)
+	return hosts, nil
 }

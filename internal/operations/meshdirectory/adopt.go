@@ -71,5 +71,7 @@ func (m *Mesh) AdoptAddressBook(signed authority.Signed, review func(*topology.A
 
 // SaveMergedAddressBook adopts the nodes of merged with a version above merged.Version.
 func (m *Mesh) SaveMergedAddressBook(merged *topology.AddressBook, review func(*topology.AddressBook) error) error {
-	return m.AdoptAddressBook(m.Authority.Sign(&topology.AddressBook{Version: merged.Version + 1, Nodes: merged.Nodes}), review)
+	next := merged.Clone()
+	next.Version++
+	return m.AdoptAddressBook(m.Authority.Sign(next), review)
 }

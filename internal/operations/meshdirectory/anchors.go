@@ -45,9 +45,9 @@ func chooseAnchorDirectory(options Options) (string, error) {
 // the setting since Init, so the local node directories take precedence. They must all have the same one.
 func (m *Mesh) FindAnchorDirectory() (string, error) {
 	var values []string
-	for index, address := range m.AddressBook.Nodes {
+	for id, address := range m.AddressBook.All() {
 		var settings config.NodeSettings
-		err := jsonfile.Read(filepath.Join(config.GetNodeDirectory(m.Directory, topology.NodeID(index)), config.SettingsFile), &settings)
+		err := jsonfile.Read(filepath.Join(config.GetNodeDirectory(m.Directory, id), config.SettingsFile), &settings)
 		if errors.Is(err, fs.ErrNotExist) || address.IsRetired() {
 			continue
 		} else if err != nil {

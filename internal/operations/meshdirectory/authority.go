@@ -138,7 +138,7 @@ var syncPath = atomicfile.SyncDirectory
 
 // Rotation is what RotateAuthority writes besides the authority key.
 type Rotation struct {
-	Nodes []topology.Address
+	Book topology.AddressBook
 	// DiscardedGroups are recorded until the caller has retired them.
 	DiscardedGroups []topology.GroupID
 	// Reinstated get a new key of their minimum generation in Nodes, and keep their disks.
@@ -208,7 +208,7 @@ func (m *Mesh) EnrollRecoveryKey(recoveryKey ed25519.PrivateKey, logged authorit
 			return err
 		}
 		if !wasInterrupted {
-			if err := m.beginGeneration(signer, Rotation{Nodes: m.AddressBook.Nodes}); err != nil {
+			if err := m.beginGeneration(signer, Rotation{Book: m.AddressBook}); err != nil {
 				return err
 			}
 			return m.adoptNextKey()
@@ -216,7 +216,7 @@ func (m *Mesh) EnrollRecoveryKey(recoveryKey ed25519.PrivateKey, logged authorit
 	}
 	// The key of the interrupted command may have been copied or lost since.
 	m.Authority.Chain = logged
-	return m.RotateAuthority(recoveryKey, recoveryKey, Rotation{Nodes: m.AddressBook.Nodes})
+	return m.RotateAuthority(recoveryKey, recoveryKey, Rotation{Book: m.AddressBook})
 }
 
 func (m *Mesh) getNextKeyPath() string {
@@ -236,7 +236,8 @@ func (m *Mesh) isAuthorityKeyFile(path string) bool {
 // beginGeneration writes the first address book of signer's generation, and makes signer the authority.
 func (m *Mesh) beginGeneration(signer authority.Signer, rotation Rotation) error {
 	return m.changeAddressBookAs(signer, func() error {
-		m.AddressBook.Nodes, m.IsAddressBookCurrent = rotation.Nodes, true
+		rotation.Book.Version, rotation.Book.IsFirstFormat = m.AddressBook.Version, false
+		m.AddressBook, m.IsAddressBookCurrent = rotation.Book, true
 		for _, id := range rotation.Reinstated {
 			if err := m.reissueKey(id); err != nil {
 				return err

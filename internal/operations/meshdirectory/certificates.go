@@ -32,9 +32,9 @@ func (m *Mesh) LoadCA() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	loaded.Profile = ca.Profile{Replicas: m.Genesis.Replicas, MeshURI: config.FormatMeshURI(m.Genesis), ExtraHosts: strings.Fields(string(content))}
+	loaded.Profile = ca.Profile{MeshURI: config.FormatMeshURI(m.Genesis), ExtraHosts: strings.Fields(string(content))}
 	loaded.GetTrust().MeshURI = loaded.MeshURI
-	m.CA = loaded
+	m.CA = loaded.WithLayout(m.GetLayout())
 	return nil
 }
 

@@ -17,6 +17,10 @@ import (
 	"github.com/wilhaven/qcmesh/internal/node/config"
 )
 
+func listAddresses(book *topology.AddressBook) []topology.Address {
+	return slices.Concat(book.Nodes, book.AddedNodes)
+}
+
 // listHosts omits hosts that have only retired nodes.
 func listHosts(addresses []topology.Address) []Host {
 	var hosts []Host
@@ -59,12 +63,12 @@ func (m *Mesh) ReplaceNodes(replacements []Replacement) (err error) {
 	}
 	err = m.changeAddressBook(func() error {
 		for _, replacement := range replacements {
-			address, err := m.chooseReplacementAddress(m.AddressBook.Nodes[replacement.Node], replacement.Host)
+			address, err := m.chooseReplacementAddress(*m.AddressBook.Find(replacement.Node), replacement.Host)
 			if err != nil {
 				return err
 			}
-			address.Keys = m.AddressBook.Nodes[replacement.Node].Keys // The new generation must exceed them.
-			m.AddressBook.Nodes[replacement.Node] = address
+			address.Keys = m.AddressBook.Find(replacement.Node).Keys // The new generation must exceed them.
+			*m.AddressBook.Find(replacement.Node) = address
 		}
 		if err := m.reserveVersion(); err != nil {
 			return err
@@ -100,7 +104,7 @@ func (m *Mesh) ReplaceNodes(replacements []Replacement) (err error) {
 
 func (m *Mesh) chooseReplacementAddress(previous topology.Address, host Host) (topology.Address, error) {
 	host.Name = cmp.Or(host.Name, GetHost(previous).Name)
-	host, err := resolveHost(host, append([]Host{GetHost(previous)}, listHosts(m.AddressBook.Nodes)...))
+	host, err := resolveHost(host, append([]Host{GetHost(previous)}, listHosts(listAddresses(&m.AddressBook))...))
 	if err != nil {
 		return previous, err
 	}
@@ -108,13 +112,13 @@ func (m *Mesh) chooseReplacementAddress(previous topology.Address, host Host) (t
 		previous.Site = cmp.Or(host.Site, previous.Site)
 		return previous, nil
 	}
-	for _, known := range listHosts(m.AddressBook.Nodes) {
+	for _, known := range listHosts(listAddresses(&m.AddressBook)) {
 		if known.Name == host.Name {
 			host.Site = cmp.Or(host.Site, known.Site)
 		}
 	}
 	host.Site = cmp.Or(host.Site, previous.Site)
-	address, err := allocateAddress(m.AddressBook.Nodes, host, m.settings.BasePort)
+	address, err := allocateAddress(listAddresses(&m.AddressBook), host, m.settings.BasePort)
 	return address, cmp.Or(err, m.checkReachable(host))
 }
 
@@ -146,7 +150,8 @@ func (m *Mesh) changeAddressBookAs(signer authority.Signer, change func() error)
 		return err
 	}
 	m.Authority, m.interruptedVersionCount = signer, usedVersion-previous.Version
-	m.AddressBook = topology.AddressBook{Version: max(usedVersion+1, topology.GetFirstVersion(len(signer.Chain))), Nodes: slices.Clone(previous.Nodes)}
+	m.AddressBook = *previous.Clone()
+	m.AddressBook.Version, m.AddressBook.IsFirstFormat = max(usedVersion+1, topology.GetFirstVersion(len(signer.Chain))), false
 	if err := change(); err != nil {
 		m.AddressBook = previous
 		return err
@@ -182,15 +187,16 @@ func (m *Mesh) UpdateClientDirectory() error {
 // ListPlacementWarnings names each group that would lose its majority with one
 // host or site, in a mesh that has more than one.
 func (m *Mesh) ListPlacementWarnings() []string {
-	addresses, layout := m.AddressBook.Nodes, topology.Layout{Replicas: m.Genesis.Replicas}
+	addresses, layout := listAddresses(&m.AddressBook), m.GetLayout()
 	if layout.Replicas < minFailureDomainCount {
 		return nil
 	}
 	var warnings []string
 	check := func(kind string, domainCount int, getDomain func(Host) string) {
 		memberCounts := map[string]int{}
-		for index, address := range addresses {
-			id, domain := topology.NodeID(index), getDomain(GetHost(address))
+		for _, id := range m.AddressBook.ListMembers() {
+			address := *m.AddressBook.Find(id)
+			domain := getDomain(GetHost(address))
 			if layout.Slot(id) == 0 {
 				clear(memberCounts)
 			}

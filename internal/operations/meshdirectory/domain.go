@@ -11,12 +11,12 @@ import (
 type FailureDomain struct{ HostName, Site string }
 
 // SelectNodes returns the nodes of d that are not retired, and fails if there is none.
-func (d FailureDomain) SelectNodes(addresses []topology.Address) (ids []topology.NodeID, err error) {
+func (d FailureDomain) SelectNodes(book *topology.AddressBook) (ids []topology.NodeID, err error) {
 	selected := Host{Name: d.HostName}
 	hasHost := selected.validate() == nil
-	for index, address := range addresses {
-		if host := GetHost(address); !address.IsRetired() && (hasHost && host.isSameMachine(selected) || d.Site != "" && host.Site == d.Site) {
-			ids = append(ids, topology.NodeID(index))
+	for id, address := range book.All() {
+		if host := GetHost(*address); !address.IsRetired() && (hasHost && host.isSameMachine(selected) || d.Site != "" && host.Site == d.Site) {
+			ids = append(ids, id)
 		}
 	}
 	switch {
@@ -32,15 +32,15 @@ func (d FailureDomain) SelectNodes(addresses []topology.Address) (ids []topology
 
 // PlanReplacements moves the nodes of each host of d to one of hosts, in order, and starts again at
 // the first if there are too few. Nodes of one host stay together, so with enough hosts no group gains a shared one.
-func (d FailureDomain) PlanReplacements(addresses []topology.Address, hosts []Host) ([]Replacement, error) {
-	ids, err := d.SelectNodes(addresses)
+func (d FailureDomain) PlanReplacements(book *topology.AddressBook, hosts []Host) ([]Replacement, error) {
+	ids, err := d.SelectNodes(book)
 	if err != nil {
 		return nil, err
 	}
 	var oldNames []string
 	replacements := make([]Replacement, len(ids))
 	for index, id := range ids {
-		name := GetHost(addresses[id]).Name
+		name := GetHost(*book.Find(id)).Name
 		if !slices.Contains(oldNames, name) {
 			oldNames = append(oldNames, name)
 		}

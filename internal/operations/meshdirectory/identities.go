@@ -64,7 +64,7 @@ func (m *Mesh) getIssuedMarker(name string) string {
 func (m *Mesh) ListIdentityDirectories() []string {
 	directories := []string{GetAdminDirectory(m.Directory), GetClientDirectory(m.Directory)}
 	for _, id := range m.ListNodes() {
-		if !m.AddressBook.Nodes[id].IsRetired() {
+		if !m.AddressBook.Find(id).IsRetired() {
 			directories = append(directories, config.GetNodeDirectory(m.Directory, id))
 		}
 	}

@@ -210,7 +210,7 @@ func generateMesh(options Options) (*Mesh, error) {
 	return &Mesh{
 		Genesis:            settings.GetGenesis(),
 		Authority:          authority.Signer{Mesh: settings.Mesh, PrivateKey: privateKey},
-		CA:                 issuer.WithReplicas(replicas),
+		CA:                 issuer.WithLayout(topology.Layout{Replicas: replicas}),
 		AddressBook:        topology.AddressBook{Version: 1, Nodes: addresses},
 		settings:           adminSettings{MeshSettings: settings, AnchorDirectory: &anchorDirectory},
 		initialRecoveryKey: recoveryKey,
@@ -228,7 +228,7 @@ func (m *Mesh) writeInitialFiles() error {
 		ca.WritePrivateKey(GetInitialRecoveryKeyPath(m.Directory), m.initialRecoveryKey),
 		writeSettings(adminDirectory, m.settings),
 		m.IssueClient(GetClientDirectory(m.Directory), credentials.RoleClient.String()),
-		m.createNodes(0, *m.settings.AnchorDirectory),
+		m.createNodes(m.ListNodes(), *m.settings.AnchorDirectory),
 		m.writeAddressBook(adminDirectory), // It has the nodes' keys.
 	)
 }

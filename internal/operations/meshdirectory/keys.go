@@ -37,7 +37,7 @@ func (m *Mesh) RevokeThrough(generations map[topology.NodeID]topology.KeyGenerat
 func (m *Mesh) AddKeyHashes(hashes map[topology.NodeID]topology.KeyHash) error {
 	return m.changeAddressBook(func() error {
 		for id, hash := range hashes {
-			m.AddressBook.Nodes[id].Keys.Hash = hash
+			m.AddressBook.Find(id).Keys.Hash = hash
 		}
 		return nil
 	})
@@ -45,7 +45,7 @@ func (m *Mesh) AddKeyHashes(hashes map[topology.NodeID]topology.KeyHash) error {
 
 // revokeKeys revokes the keys of node id below generation in the address book that is being changed.
 func (m *Mesh) revokeKeys(id topology.NodeID, generation topology.KeyGeneration) *topology.KeyState {
-	keys := &m.AddressBook.Nodes[id].Keys
+	keys := &m.AddressBook.Find(id).Keys
 	*keys = topology.KeyState{MinGeneration: generation, MayStillRun: true}
 	return keys
 }
@@ -89,6 +89,11 @@ func (m *Mesh) revokeUnlistedKeys(ids []topology.NodeID) error {
 		m.revokeKeys(id, generation).MayStillRun = false
 	}
 	return m.recordUnlistedGeneration(generation)
+}
+
+// mayHaveUnlistedKeys reports whether a rotation or an interrupted command may have dropped nodes whose IDs new ones get.
+func (m *Mesh) mayHaveUnlistedKeys() bool {
+	return len(m.Authority.Chain) > 1 || atomicfile.IsPresent(m.getUnlistedGenerationPath())
 }
 
 // getUnlistedGenerationPath names the file with the highest key generation of any node ID that the address book may lack.
@@ -136,7 +141,7 @@ func (m *Mesh) readClock() time.Time { return time.Now().Add(m.ClockLag) }
 func (m *Mesh) ConfirmStopped(ids []topology.NodeID) error {
 	return m.changeAddressBook(func() error {
 		for _, id := range ids {
-			m.AddressBook.Nodes[id].Keys.MayStillRun = false
+			m.AddressBook.Find(id).Keys.MayStillRun = false
 		}
 		return nil
 	})
@@ -172,8 +177,8 @@ func (m *Mesh) listRevocationsBeyondBook() (map[string]topology.KeyGeneration, e
 		raise(name, generation)
 	}
 	for _, book := range m.FetchedBooks {
-		for index, address := range book.Nodes {
-			raise(topology.NodeID(index).String(), address.Keys.MinGeneration)
+		for id, address := range book.All() {
+			raise(id.String(), address.Keys.MinGeneration)
 		}
 	}
 	return known, nil
@@ -188,7 +193,7 @@ func (m *Mesh) writeRevokedNodes(clientDirectory string) error {
 	}
 	// Without an earlier file every removal gets the present time, which rejects no valid receipt.
 	earlier, _ := credentials.ReadRevokedNodesFile(filepath.Join(GetClientDirectory(m.Directory), credentials.RevokedNodesFile))
-	content, err := earlier.FormatSuccessor(m.AddressBook.Nodes, known, m.readClock(), m.NodeClocks)
+	content, err := earlier.FormatSuccessor(&m.AddressBook, known, m.readClock(), m.NodeClocks)
 	if err != nil {
 		return err
 	}

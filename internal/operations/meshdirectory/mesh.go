@@ -66,12 +66,12 @@ func LoadMeshWithoutKeys(meshDirectory string) (*Mesh, error) {
 		return nil, fmt.Errorf("load the mesh in directory %s: %w", meshDirectory, err)
 	}
 	mesh.Genesis = mesh.settings.GetGenesis()
-	if err := mesh.LoadCA(); err != nil {
-		return nil, err
-	}
 	signed, err := config.ReadAddressBook(directory, mesh.Genesis.Anchor, &mesh.AddressBook)
 	if err != nil {
 		return nil, fmt.Errorf("%w; copy the newest %s from a node's directory or, if %s is from another mesh, take that from a backup", err, config.AddressBookFile, config.SettingsFile)
+	}
+	if err := mesh.LoadCA(); err != nil {
+		return nil, err
 	}
 	// An unusable certificate is skipped, so that a command can still replace it.
 	leaf, err := credentials.ReadLeaf(filepath.Join(config.GetNodeDirectory(meshDirectory, 0), credentials.CertificateFile))
@@ -109,8 +109,10 @@ func (m *Mesh) writeClientSettings(clientDirectory string, role credentials.Role
 	if role != credentials.RoleClient {
 		settings.Genesis = &genesisSettings{m.Genesis.Anchor.Mesh, m.Genesis.Anchor.PublicKey, m.Genesis.Anchor.RecoveryKey, m.Genesis.GroupCount}
 	}
-	for _, address := range omitRetired(m.AddressBook.Nodes) {
-		settings.Endpoints = append(settings.Endpoints, address.API)
+	for _, id := range m.AddressBook.ListMembers() {
+		if address := m.AddressBook.Find(id); !address.IsRetired() {
+			settings.Endpoints = append(settings.Endpoints, address.API)
+		}
 	}
 	if err := m.writeRevokedNodes(clientDirectory); err != nil {
 		return err
@@ -125,14 +127,14 @@ func (m *Mesh) writeAddressBook(directory string) error {
 	return atomicfile.WriteDurably(filepath.Join(directory, config.AddressBookFile), m.Authority.Sign(&m.AddressBook))
 }
 
-// createNodes writes the directories of the nodes from first on, with formatted
+// createNodes writes the directories of the nodes ids, with formatted
 // data directories. Only a node of a new group may start from a formatted disk.
-func (m *Mesh) createNodes(first topology.NodeID, anchorDirectory string) error {
+func (m *Mesh) createNodes(ids []topology.NodeID, anchorDirectory string) error {
 	// Each directory gets the address book with all of the keys.
-	if err := parallel.RunEach(m.ListNodes()[first:], m.issueNodeKey); err != nil {
+	if err := parallel.RunEach(ids, m.issueNodeKey); err != nil {
 		return err
 	}
-	return parallel.RunEach(m.ListNodes()[first:], func(id topology.NodeID) error {
+	return parallel.RunEach(ids, func(id topology.NodeID) error {
 		if err := m.writeNode(id, config.NodeSettings{AnchorDirectory: anchorDirectory}); err != nil {
 			return err
 		}
@@ -142,21 +144,25 @@ func (m *Mesh) createNodes(first topology.NodeID, anchorDirectory string) error 
 
 // writeNode follows issueNodeKey, and writes a node's configuration, but no data directory. Of settings it takes the anchor fields.
 func (m *Mesh) writeNode(id topology.NodeID, settings config.NodeSettings) error {
-	directory, address := config.GetNodeDirectory(m.Directory, id), m.AddressBook.Nodes[id]
+	directory, address := config.GetNodeDirectory(m.Directory, id), *m.AddressBook.Find(id)
 	settings.MeshSettings, settings.Node, settings.Listen = m.settings.MeshSettings, id.String(), getListenAddress(address)
 	return errors.Join(writeSettings(directory, settings), m.writeAddressBook(directory))
 }
 
 // issueNodeKey writes a key of the node's minimum generation to its directory, and lists it in the address book.
 func (m *Mesh) issueNodeKey(id topology.NodeID) error {
-	address := m.AddressBook.Nodes[id]
+	address := *m.AddressBook.Find(id)
 	hosts := []string{GetHost(address).Name}
 	if hosts[0] == LoopbackHost {
 		hosts = append(hosts, "localhost")
 	}
 	subject := credentials.Identity{Role: credentials.RoleNode, Name: id.String(), KeyGeneration: address.Keys.MinGeneration}
 	directory := config.GetNodeDirectory(m.Directory, id)
-	if err := m.CA.Issue(directory, subject, hosts...); err != nil {
+	issuer := m.CA.WithLayout(m.GetLayout())
+	if id.IsAdded() {
+		issuer = m.CA.WithLayout(topology.GrownLayout)
+	}
+	if err := issuer.Issue(directory, subject, hosts...); err != nil {
 		return err
 	}
 	key, err := credentials.ReadPrivateKey[*ecdsa.PrivateKey](filepath.Join(directory, credentials.KeyFile))
@@ -164,15 +170,12 @@ func (m *Mesh) issueNodeKey(id topology.NodeID) error {
 		return err
 	}
 	publicKeyInfo, err := x509.MarshalPKIXPublicKey(key.Public())
-	m.AddressBook.Nodes[id].Keys.Hash = topology.HashKey(publicKeyInfo)
+	m.AddressBook.Find(id).Keys.Hash = topology.HashKey(publicKeyInfo)
 	return err
 }
 
 // ListNodes returns the IDs of all nodes in the address book.
-func (m *Mesh) ListNodes() []topology.NodeID {
-	ids := make([]topology.NodeID, len(m.AddressBook.Nodes))
-	for index := range ids {
-		ids[index] = topology.NodeID(index)
-	}
-	return ids
-}
+func (m *Mesh) ListNodes() []topology.NodeID { return m.AddressBook.ListNodes() }
+
+// GetLayout returns the layout of the address book's quorums.
+func (m *Mesh) GetLayout() topology.Layout { return m.AddressBook.GetLayout(m.Genesis.Replicas) }

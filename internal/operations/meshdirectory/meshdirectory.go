@@ -39,7 +39,8 @@ func GetClientDirectory(meshDirectory string) string { return filepath.Join(mesh
 type clientSettings struct {
 	// Endpoints lists the API addresses in node order.
 	Endpoints []string `json:"endpoints"`
-	Replicas  int      `json:"replicas"`
+	// Replicas is the initial group size.
+	Replicas int `json:"replicas"`
 	// Genesis is present for an auditor or an administrator.
 	Genesis *genesisSettings `json:"genesis,omitempty"`
 }
@@ -65,7 +66,7 @@ func ListNodes(meshDirectory, hostName string) ([]topology.NodeID, error) {
 			if err != nil {
 				return nil, err
 			}
-			if !GetHost(node.AddressBook.Nodes[id]).isSameMachine(Host{Name: hostName}) {
+			if !GetHost(*node.AddressBook.Find(id)).isSameMachine(Host{Name: hostName}) {
 				continue
 			}
 		}

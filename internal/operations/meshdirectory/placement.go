@@ -2,6 +2,7 @@ package meshdirectory
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"net"
 	"slices"
@@ -34,11 +35,7 @@ func PlaceNodes(existing []topology.Address, hosts []Host, nodeCount, replicas, 
 	if countSites(hosts) >= minFailureDomainCount {
 		siteLimit = max(1, layout.BlockingCount()-1)
 	}
-	hostNodeCounts := map[string]int{}
-	for _, address := range omitRetired(existing) {
-		hostNodeCounts[GetHost(address).Name]++
-	}
-	addresses := slices.Clone(existing)
+	addresses, hostNodeCounts := slices.Clone(existing), countNodesByHost(existing)
 	for index := range nodeCount {
 		host := selectHost(hosts, hostNodeCounts, addresses[len(addresses)-index%replicas:], siteLimit)
 		address, err := allocateAddress(addresses, host, basePort)
@@ -49,6 +46,45 @@ func PlaceNodes(existing []topology.Address, hosts []Host, nodeCount, replicas, 
 		addresses = append(addresses, address)
 	}
 	return addresses, nil
+}
+
+// placeAddedOwners gives each group of five in book a sixth owner on one of hosts, with the goals of PlaceNodes.
+// It fails if a group that survives the loss of any host or site would no longer do so.
+func placeAddedOwners(book *topology.AddressBook, hosts []Host, basePort int) error {
+	siteLimit, hostNodeCounts := topology.GrownLayout.BlockingCount()-1, countNodesByHost(book.Nodes)
+	book.Growth = topology.GrowthListed
+	for members := range slices.Chunk(book.Nodes, topology.GrowableReplicas) {
+		if members[0].IsRetired() {
+			book.AddedNodes = append(book.AddedNodes, members[0])
+			continue
+		}
+		host := selectHost(hosts, hostNodeCounts, members, siteLimit)
+		address, err := allocateAddress(listAddresses(book), host, basePort)
+		if err != nil {
+			return err
+		}
+		for _, getDomain := range []func(Host) string{func(h Host) string { return h.Site }, func(h Host) string { return h.Name }} {
+			memberCounts := map[string]int{}
+			for _, member := range members {
+				memberCounts[getDomain(GetHost(member))]++
+			}
+			if domain := getDomain(host); memberCounts[domain] == siteLimit && slices.Max(slices.Collect(maps.Values(memberCounts))) == siteLimit {
+				return fmt.Errorf("group %d would have three of its six owners in %q, and lose its majority with that; list a host in a site that has fewer than two of them",
+					len(book.AddedNodes), domain)
+			}
+		}
+		hostNodeCounts[host.Name]++
+		book.AddedNodes = append(book.AddedNodes, address)
+	}
+	return nil
+}
+
+func countNodesByHost(addresses []topology.Address) map[string]int {
+	counts := map[string]int{}
+	for _, address := range omitRetired(addresses) {
+		counts[GetHost(address).Name]++
+	}
+	return counts
 }
 
 func countSites(hosts []Host) int {

@@ -10,7 +10,7 @@ import (
 // RetireGroups writes an address book in which groups are retired.
 func (m *Mesh) RetireGroups(groups []topology.GroupID) error {
 	return m.changeAddressBook(func() error {
-		m.AddressBook.Retire(topology.Layout{Replicas: m.Genesis.Replicas}, groups)
+		m.AddressBook.Retire(m.GetLayout(), groups)
 		return nil
 	})
 }

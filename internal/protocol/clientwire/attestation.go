@@ -40,6 +40,7 @@ func (m *Attestation) Code(c *codec.Coder) {
 func (m *Attestation) FillFromVote(signed *certificate.Certificate, layout topology.Layout, node topology.NodeID, vote *Vote) {
 	a := &m.Acceptance
 	a.Replicas, a.Key, a.HeadDigest, a.Threshold = layout.Replicas, signed.Key, signed.HeadDigest, vote.Threshold
+	a.AddedOwnerCount = layout.CountAddedOwners()
 	a.Signers = make([]certificate.PublicKey, 0, len(signed.Signatures))
 	a.Signatures = make([]certificate.SignatureBytes, 0, len(signed.Signatures))
 	for position := range signed.Signatures {

@@ -58,7 +58,7 @@ const AnnouncementID RequestID = 0
 // LookupReply answers a Lookup.
 type LookupReply struct {
 	ID                 RequestID
-	Replicas           int
+	Replicas           int // as in Vote
 	AddressBookVersion uint64
 	Nodes              []Node
 	Placements         []Placement

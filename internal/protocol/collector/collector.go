@@ -92,7 +92,7 @@ func (c *Collector) RefreshIfStale() { c.lookups.RefreshIfStale() }
 // Connect opens the links that a call for a key of the group would use, and
 // returns them. The group must be one of Directory.ListGroups.
 func (c *Collector) Connect(id topology.GroupID) []*Link {
-	return c.pool.GetOrAddGroup(id, topology.Layout{Replicas: c.Directory.GetReplicas()}).Connect(c.IsCoordinated)
+	return c.pool.GetOrAddGroup(id, c.Directory.GetLayout()).Connect(c.IsCoordinated)
 }
 
 // CloseIdleLink frees a file descriptor for another connection of the process, if any link is idle.

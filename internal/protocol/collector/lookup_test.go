@@ -74,7 +74,7 @@ func TestFalseGroupSizeDoesNotMakeThreeOfSixVotesAVerdict(t *testing.T) {
 	h := newHarness(t, 0, 6)
 	call := h.startCall(false, time.Minute)
 	h.answerLookups(h.takeRequests()[:1])
-	require.Equal(t, "the assumed size", h.Directory.GetReplicas(), 5)
+	require.Equal(t, "the assumed size", h.Directory.GetLayout().Replicas, 5)
 	h.replicas = 6
 	h.endorse(h.takeRequests(), clientwire.LoadNormal)
 	require.ErrorContains(t, call.err, "invalid vote")

@@ -52,7 +52,7 @@ func (c *Collector) deferToSignatureCheck(link *Link, vote *clientwire.Vote) boo
 	check, attested := &SignatureCheck{link: link, vote: *vote}, new(clientwire.Attestation)
 	check.vote.Marks, check.vote.Signers, check.vote.Attestation, check.vote.Attested = nil, bytes.Clone(vote.Signers), nil, attested
 	check.err = codec.Decode(bytes.Clone(vote.Attestation), attested)
-	attested.FillFromVote(a.call.Certificate, a.group.Layout, link.Node, vote)
+	attested.FillFromVote(a.call.Certificate, vote.GetLayout(), link.Node, vote)
 	attested.Vote.KeyGeneration = uint64(link.GetKeyGeneration())
 	a.checks.waiting = append(a.checks.waiting, check)
 	c.startSignatureCheck(a)

@@ -39,7 +39,7 @@ func (a *attempt) getUsableVotes() (usable quorum.Slots) {
 			usable |= bitset.Only(slot)
 		}
 	}
-	return usable &^ a.getVotesWithNewerAddresses()
+	return usable &^ a.getVotesWithNewerAddresses() &^ a.getVotesOfLargerGroup()
 }
 
 func (c *Collector) handleProofs(link *Link, m *clientwire.Proofs) {

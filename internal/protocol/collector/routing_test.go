@@ -115,7 +115,7 @@ func TestCertifiedGroupSizeNeedsNoFurtherEndpoint(t *testing.T) {
 	to := h.takeRequests()[0]
 	reply := h.buildLookupReply(to)
 	reply.Replicas = 2
-	h.requireNoError(h.Directory.GroupSize.AddCertified(h.getNode(to.link), reply.Replicas))
+	h.requireNoError(h.Directory.GroupSize.AddCertified(h.getNode(to.link), topology.Layout{Replicas: reply.Replicas}))
 	h.reply(to, reply)
 	require.Equal(t, "the number of open attempts", h.CountOpenAttempts(), 1)
 }

@@ -41,11 +41,8 @@ func (c *Coordinator) queueVote(o *operation) {
 		Acceptance: certificate.Acceptance{Mesh: h.Genesis.Anchor.Mesh, GenesisHash: h.Registry.CheckpointAt(0).Head, Client: o.Client},
 		Vote:       certificate.ReceiptVote{Time: h.Now, Owners: make([]certificate.OwnerState, h.Layout.Replicas)},
 	}
-	nodes := c.log.GetAddressBook().Nodes
 	for slot := range attested.Vote.Owners {
-		if owner := h.Layout.Owner(h.Group, slot); int(owner) < len(nodes) {
-			attested.Vote.Owners[slot].MinKeyGeneration = uint64(nodes[owner].Keys.MinGeneration)
-		}
+		attested.Vote.Owners[slot].MinKeyGeneration = uint64(c.log.GetAddressBook().GetKeys(h.Layout.Owner(h.Group, slot)).MinGeneration)
 	}
 	attested.FillFromVote(&o.Certificate, h.Layout, h.ID, &o.vote)
 	binding := attestation.Binding{RequestID: o.AttemptID}

@@ -86,6 +86,7 @@ type Config struct {
 // Host is the shared state of one start of a verifier.
 type Host struct {
 	Config
+	// Layout follows the address book, so it can gain an added owner between two events.
 	Layout   topology.Layout
 	Group    topology.GroupID
 	Slot     int
@@ -120,6 +121,10 @@ type Host struct {
 // New returns an inactive host with an empty registry.
 func New(config Config, now time.Time) *Host {
 	layout := topology.Layout{Replicas: config.Genesis.Replicas}
+	if config.ID.IsAdded() {
+		layout = topology.GrownLayout
+		layout.IsGrowing = true
+	}
 	return &Host{
 		Config:     config,
 		Layout:     layout,

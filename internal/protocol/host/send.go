@@ -41,6 +41,9 @@ func (h *Host) SendToOwnAddress(message wire.Message) {
 
 func (h *Host) encode(message wire.Message) wire.Encoded {
 	h.encoded = wire.Append(&h.coder, h.encoded[:0], message)
+	if h.Layout.HasAddedOwner {
+		wire.MarkAddedOwner(h.encoded)
+	}
 	return h.encoded
 }
 

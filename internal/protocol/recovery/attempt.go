@@ -32,6 +32,8 @@ type run struct {
 	restoreID uint64
 	// followsDisruption means that the process may have been resumed from a memory snapshot.
 	followsDisruption bool
+	// servesGrowth means that the address book already required a recovery of this owner when the run began.
+	servesGrowth bool
 	// hasPeerState means that a peer's fences have been compared with the disk.
 	hasPeerState bool
 	// earlierLoss is what an earlier attempt has found, if it was fatal.
@@ -95,6 +97,7 @@ func (r *Recovery) restartRecovery() {
 	}
 	h.Active, r.addressCheck = false, addressCheck{}
 	r.run = run{startTime: h.Now, witnesses: make(map[topology.GroupID]witnessAnswers), queryID: h.NewRequestID()}
+	r.run.servesGrowth = r.needsGrowthRecovery()
 	r.startAttempt()
 }
 

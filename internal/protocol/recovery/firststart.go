@@ -41,7 +41,7 @@ func (r *Recovery) listFirstStartGroups() []topology.GroupID {
 		return []topology.GroupID{topology.RegistryGroup, witnessGroup}
 	}
 	// An empty log has no added group, so the registry group takes the next and the last one from the address book.
-	next, last := r.findNextGroup(), topology.GroupID(len(book.Nodes)/h.Layout.Replicas-1)
+	next, last := r.findNextGroup(), topology.GroupID(book.CountGroups(h.Layout)-1)
 	if next > last {
 		return nil
 	}

@@ -174,6 +174,7 @@ func (r *Recovery) handleGroupMessage(from host.Peer, slot int, message wire.Mes
 // Flush acts on everything that changed in a batch of events.
 func (r *Recovery) Flush() {
 	r.checkRegistryLog()
+	r.checkGrowth()
 	if r.state.Recovering {
 		r.driveRecovery()
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
@@ -33,11 +34,15 @@ func (r *Recovery) describeAddress() string {
 	if r.log.MayLackAddressBook() {
 		return "; a peer at an unknown address has a newer address book, so run `qcmesh topology activate`"
 	}
-	nodes := r.log.GetAddressBook().Nodes
-	if !r.addressCheck.isProbing || int(r.host.ID) >= len(nodes) {
+	book := r.log.GetAddressBook()
+	if r.host.ID.IsAdded() && book.Growth < topology.GrowthCounted {
+		return "; its group counts it once `qcmesh topology grow` has seen every added node"
+	}
+	own := book.Find(r.host.ID)
+	if !r.addressCheck.isProbing || own == nil {
 		return ""
 	}
-	return "; peers answer at " + nodes[r.host.ID].Peer + ", which must lead to this process"
+	return "; peers answer at " + own.Peer + ", which must lead to this process"
 }
 
 func (r *Recovery) probeOwnAddress() {

@@ -122,8 +122,8 @@ func (r *Recovery) loadEarlierReports() {
 			r.witness.received[observation.Node] = observation.Progress
 		}
 	}
-	if nodes := r.log.GetAddressBook().Nodes; int(h.ID) < len(nodes) {
-		retired := nodes[h.ID].MinProgress
+	if own := r.log.GetAddressBook().Find(h.ID); own != nil {
+		retired := own.MinProgress
 		r.witness.addKnownReport(h.Slot, wire.Progress{Incarnation: quorum.Incarnation(retired.Incarnation), Position: storage.Position(retired.Position)})
 	}
 }

@@ -7,38 +7,46 @@ import (
 )
 
 // breaksGroups reports whether signed is from a later authority generation than current, and lacks one of its groups that the registry has
-// activated, or has one that was rightly retired. Only a rotation that has not seen the mesh writes such a book, with which no node could become ready.
+// activated, or has one that was rightly retired, or lacks their added owners. Only a rotation that has not seen the mesh writes such a book, with which no node could become ready.
 func (l *Log) breaksGroups(signed authority.Signed, current *topology.AddressBook) bool {
 	book, err := topology.OpenAddressBook(l.host.Genesis.Anchor, nil, signed)
 	if err != nil || book.Version < current.Version || topology.IsSameGeneration(book.Version, current.Version) {
 		return false
 	}
+	if book.Shrinks(current) {
+		return true
+	}
 	layout, state := l.host.Layout, l.host.Registry
-	for group := range topology.GroupID(min(len(current.Nodes)/layout.Replicas, state.GroupCount())) {
+	for group := range topology.GroupID(min(current.CountGroups(layout), state.GroupCount())) {
 		isRetired := current.IsRetired(layout, group) && state.IsDrained(group) && state.GetGroupUsage(group).UnprunedEpochCount == 0
-		if int(layout.Owner(group, 0)) >= len(book.Nodes) || isRetired && !book.IsRetired(layout, group) {
+		if !book.Has(layout.Owner(group, 0)) || isRetired && !book.IsRetired(layout, group) {
 			return true
 		}
 	}
 	return false
 }
 
-// chooseInitialBook returns the stored book if the configured one breaks its groups.
+// chooseInitialBook returns the stored book if the configured one breaks or shrinks its groups.
 func (l *Log) chooseInitialBook(configured authority.Signed) authority.Signed {
-	if signed, book := l.readStoredBook(); book != nil && l.breaksGroups(configured, book) {
+	signed, stored := l.readStoredBook()
+	if stored == nil {
+		return configured
+	}
+	book, err := topology.OpenAddressBook(l.host.Genesis.Anchor, nil, configured)
+	if err == nil && book.Version >= stored.Version && book.Shrinks(stored) || l.breaksGroups(configured, stored) {
 		return signed
 	}
 	return configured
 }
 
-// saveConfiguredBook stores the address book if only the configuration has one of its added groups or revocations.
+// saveConfiguredBook stores the address book if only the configuration has one of its added groups, revocations or growth steps.
 func (l *Log) saveConfiguredBook() {
 	own := l.addressBook.book
 	_, stored := l.readStoredBook()
 	if stored == nil {
-		stored = &topology.AddressBook{Nodes: make([]topology.Address, l.host.Genesis.GroupCount*l.host.Layout.Replicas)}
+		stored = &topology.AddressBook{Nodes: make([]topology.Address, l.host.Genesis.GroupCount*l.host.Genesis.Replicas)}
 	}
-	if len(own.Nodes) > len(stored.Nodes) || len(stored.ListMissingRevocations(own)) > 0 {
+	if len(own.Nodes) > len(stored.Nodes) || own.Growth != stored.Growth || len(stored.ListMissingRevocations(own)) > 0 {
 		if l.HasPeerRevocations() { // Some may be from the stored book.
 			l.host.PutUnreported(peerRevocationsKey, 0, &l.peerRevocations)
 		}

@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
@@ -54,11 +53,14 @@ func (l *Log) adoptAddressBook(signed authority.Signed) (isNewer bool, err error
 	if l.addressBook.message.Signed != nil && book.Version <= l.addressBook.book.Version {
 		return false, nil
 	}
-	id, known := int(l.host.ID), l.addressBook.book.Nodes
-	if id < min(len(known), len(book.Nodes)) && known[id].Peer != book.Nodes[id].Peer && book.Nodes[id].Keys.MinGeneration == 0 {
+	known, next := l.addressBook.book.Find(l.host.ID), book.Find(l.host.ID)
+	if known != nil && next != nil && known.Peer != next.Peer && next.Keys.MinGeneration == 0 {
 		// The first release replaced a node without revoking its key. The old
 		// machine must not fence its replacement when it boots again.
-		l.host.Fail(fmt.Errorf("%s has moved to %s: %w", l.host.ID, book.Nodes[id].Peer, host.ErrSuperseded))
+		l.host.Fail(fmt.Errorf("%s has moved to %s: %w", l.host.ID, next.Peer, host.ErrSuperseded))
+	}
+	if layout := book.GetLayout(l.host.Genesis.Replicas); layout.HasAddedOwner {
+		l.host.Layout = layout
 	}
 	hash := sha256.Sum256(codec.Append(nil, book))
 	l.addressBook = addressBook{book, wire.AddressBook{Signed: bytes.Clone(signed)}, authority.GetChain(signed), binary.LittleEndian.Uint64(hash[:])}
@@ -111,7 +113,7 @@ func (l *Log) InstallAddressBook(signed authority.Signed) error {
 func (l *Log) isCurrentAddressBook(signed authority.Signed) bool {
 	current := l.addressBook.book
 	book, err := topology.OpenAddressBook(l.host.Genesis.Anchor, l.addressBook.chain, signed)
-	return err == nil && book.Version == current.Version && slices.Equal(book.Nodes, current.Nodes)
+	return err == nil && book.Version == current.Version && book.HasSameNodes(current)
 }
 
 func (l *Log) handleAddressBook(from host.Peer, m *wire.AddressBook) {
@@ -137,7 +139,7 @@ func (l *Log) handleAddressBook(from host.Peer, m *wire.AddressBook) {
 func (l *Log) checkAddressBookConflict(signed authority.Signed) error {
 	var book topology.AddressBook
 	err := l.host.Genesis.Anchor.Open(signed, &book)
-	if current := l.addressBook.book; err == nil && book.Version == current.Version && !slices.Equal(book.Nodes, current.Nodes) {
+	if current := l.addressBook.book; err == nil && book.Version == current.Version && !book.HasSameNodes(current) {
 		return fmt.Errorf("this node has a different address book with version %d, from another copy of the admin directory", book.Version)
 	}
 	if missing := l.addressBook.book.ListMissingRevocations(&book); err == nil && len(missing) > 0 {

@@ -9,6 +9,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 // Package simulation tests this package's behaviour.
@@ -33,11 +34,17 @@ func TestStoredFormatsNeverChange(t *testing.T) {
 		"09" + "01" + "0161" + "0170" + "016d" + "0173" + "070001":                                            secondFormat,
 		"09" + "01" + "0161" + "0170" + "016d" + "0173" + "070001" + "0506":                                   thirdFormat,
 		"09" + "01" + "0161" + "0170" + "016d" + "0173" + "070001" + "0506" + "08" + strings.Repeat("00", 31): book,
-		"09" + "01" + "070001": &earlierPeerRevocations{version: 9, keys: []topology.KeyState{book.GetKeys(0)}},
-		"09" + "01" + "070001" + "08" + strings.Repeat("00", 31): &peerRevocations{version: 9, keys: []topology.KeyState{book.GetKeys(0)}},
+		"09" + "01" + "03" + "070001" + "08" + strings.Repeat("00", 31):                                       &peerRevocations{version: 9, keys: map[topology.NodeID]topology.KeyState{3: book.GetKeys(0)}},
 	} {
 		if actual := hex.EncodeToString(codec.Append(nil, value)); actual != expected {
 			t.Errorf("encoding of %T is %s, expected %s", value, actual, expected)
 		}
 	}
+}
+
+func TestPeerRevocationsOfAnEarlierReleaseLoad(t *testing.T) {
+	var loaded peerRevocations
+	require.NoError(t, codec.Decode([]byte{9, 2, 0, 0, 0, 7, 0, 1}, (*earlierPeerRevocations)(&loaded)))
+	require.Equal(t, "the version", loaded.version, 9)
+	require.Equal(t, "the keys of node-1", loaded.getKeys(1), topology.KeyState{MinGeneration: 7, MayStillRun: true})
 }

@@ -1,6 +1,9 @@
 package registrylog
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -10,7 +13,7 @@ import (
 )
 
 var (
-	peerRevocationsKey = storage.Key{Space: host.SpaceAddressBook, Round: 4}
+	peerRevocationsKey = storage.Key{Space: host.SpaceAddressBook, Round: 5}
 	// earlierPeerRevocationsKey has the format of earlier releases, without key hashes.
 	earlierPeerRevocationsKey = storage.Key{Space: host.SpaceAddressBook, Round: 1}
 )
@@ -18,32 +21,45 @@ var (
 // peerRevocations has the revocations that this node's address book lacks: those of peers' divergent books, and of its
 // own earlier ones. Only a rotation ends them. They are stored, because the nodes that have those books may never return.
 type peerRevocations struct {
-	// keys is indexed by NodeID.
-	keys []topology.KeyState
+	keys map[topology.NodeID]topology.KeyState
 	// version is that of the node's own book at the last change.
 	version     uint64
 	changeCount int
 }
 
 func (r *peerRevocations) Code(c *codec.Coder) {
-	(*earlierPeerRevocations)(r).Code(c)
-	for index := range r.keys {
-		r.keys[index].Hash.Code(c)
-	}
+	codec.Uint(c, &r.version)
+	nodes := r.listNodes()
+	codec.Slice(c, &nodes, func(node *topology.NodeID, c *codec.Coder) {
+		codec.Uint(c, node)
+		keys := r.keys[*node]
+		keys.Code(c)
+		keys.Hash.Code(c)
+		r.setKeys(*node, keys)
+	})
 }
 
+// earlierPeerRevocations is only decoded. It has one element per node.
 type earlierPeerRevocations peerRevocations
 
 func (r *earlierPeerRevocations) Code(c *codec.Coder) {
 	codec.Uint(c, &r.version)
-	codec.Slice(c, &r.keys, (*topology.KeyState).Code)
+	var states []topology.KeyState
+	codec.Slice(c, &states, (*topology.KeyState).Code)
+	for index, keys := range states {
+		(*peerRevocations)(r).setKeys(topology.NodeID(index), keys)
+	}
 }
 
-func (r *peerRevocations) getKeys(node topology.NodeID) topology.KeyState {
-	if int(node) >= len(r.keys) {
-		return topology.KeyState{}
+func (r *peerRevocations) listNodes() []topology.NodeID { return slices.Sorted(maps.Keys(r.keys)) }
+
+func (r *peerRevocations) getKeys(node topology.NodeID) topology.KeyState { return r.keys[node] }
+
+func (r *peerRevocations) setKeys(node topology.NodeID, keys topology.KeyState) {
+	if r.keys == nil {
+		r.keys = map[topology.NodeID]topology.KeyState{}
 	}
-	return r.keys[node]
+	r.keys[node] = keys
 }
 
 // keepRevocations adds the revocations that the node's book lacks, unless version is from an earlier authority generation.
@@ -53,10 +69,10 @@ func (l *Log) keepRevocations(getKeys func(topology.NodeID) topology.KeyState, v
 	if version < own.Version && !topology.IsSameGeneration(version, own.Version) {
 		return false
 	}
-	for node := range topology.NodeID(len(own.Nodes)) {
+	for node := range own.All() {
 		if keys := getKeys(node); keys.MinGeneration > l.GetBookKeys(node).MinGeneration {
-			joined.keys = append(joined.keys, make([]topology.KeyState, max(0, int(node)+1-len(joined.keys)))...)
-			joined.keys[node], joined.version, isChanged = keys, own.Version, true
+			joined.setKeys(node, keys)
+			joined.version, isChanged = own.Version, true
 			joined.changeCount++
 		}
 	}
@@ -95,8 +111,8 @@ func (l *Log) joinPeerRevocations(signed authority.Signed) {
 	}
 	// The keys in which this node's book is ahead do not count against the other, which may be an earlier one that a peer has kept.
 	for _, node := range book.ListMissingRevocations(own) {
-		if int(node) < len(book.Nodes) {
-			book.Nodes[node] = own.Nodes[node]
+		if address := book.Find(node); address != nil {
+			*address = *own.Find(node)
 		}
 	}
 	if _, err := own.Merge(l.host.Layout, book); err == nil && l.keepRevocations(book.GetKeys, book.Version) {

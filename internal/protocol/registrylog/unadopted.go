@@ -14,7 +14,7 @@ import (
 
 var unadoptedBooksKey = storage.Key{Space: host.SpaceAddressBook, Round: 2}
 
-const partialAdoptionText = "took only the authority key and the revocations of an address book that lacks an active group or a retirement; " +
+const partialAdoptionText = "took only the authority key and the revocations of an address book that lacks an active group, an added owner or a retirement; " +
 	"run `qcmesh authority rotate --discard-address-book` from the admin directory that wrote it"
 
 // unadoptedBooks are the address books of which the node obeys only a part: the revocations of a divergent one, and also the
@@ -36,6 +36,9 @@ func (l *Log) loadUnadoptedBooks(configured, saved authority.Signed) {
 		if !isKnown && signed != nil && !bytes.Equal(signed, l.addressBook.message.Signed) {
 			l.unadopted.messages = append(l.unadopted.messages, wire.AddressBook{Signed: bytes.Clone(signed)})
 		}
+	}
+	if book, err := topology.OpenAddressBook(l.host.Genesis.Anchor, l.addressBook.chain, configured); err == nil && book.Shrinks(l.addressBook.book) {
+		l.keepRevocations(book.GetKeys, book.Version)
 	}
 	add(configured) // Its chain prevails over a conflicting one from the disk.
 	add(saved)
@@ -98,10 +101,8 @@ func (l *Log) pruneUnadoptedBooks() {
 func (l *Log) hashAddressBooks() uint64 {
 	const multiplier = 0x9e3779b97f4a7c15
 	hash := l.addressBook.hash + uint64(len(l.unadopted.chain))
-	for index, keys := range l.peerRevocations.keys {
-		if keys.MinGeneration > 0 {
-			hash = (hash*multiplier+uint64(index))*multiplier + uint64(keys.MinGeneration)
-		}
+	for _, node := range l.peerRevocations.listNodes() {
+		hash = (hash*multiplier+uint64(node))*multiplier + uint64(l.peerRevocations.keys[node].MinGeneration)
 	}
 	return hash
 }

@@ -42,7 +42,7 @@ func (r *Replica) loadRefill(logEnd storage.Position) {
 	r.host.Load(refillKey, &r.refill)
 	r.refill.startCursors = r.cursors.copied
 	if logEnd == 0 {
-		r.refill.sources = make([]wire.Cursor, r.host.Layout.Replicas)
+		r.refill.sources = make([]wire.Cursor, topology.MaxReplicas)
 	}
 }
 
@@ -116,7 +116,7 @@ func (r *Replica) describeRefill(start storage.Position, end wire.Cursor) wire.R
 
 // hasJoinedSources reports whether this node has every record of a peer's refill.
 func (r *Replica) hasJoinedSources(refill *wire.Refill) bool {
-	if len(refill.Sources) != r.host.Layout.Replicas || r.skippedOrphans != (skippedOrphans{}) || len(r.repair.lost) > 0 {
+	if len(refill.Sources) == 0 || len(refill.Sources) > topology.MaxReplicas || r.skippedOrphans != (skippedOrphans{}) || len(r.repair.lost) > 0 {
 		return false
 	}
 	for slot, source := range refill.Sources {

@@ -58,15 +58,14 @@ func (v *Voter) handleLookup(session Session, m *clientwire.Lookup) {
 		}
 		reply, layout := v.newLookupReply(m), v.host.Layout
 		reply.Placements = []clientwire.Placement{getPlacement(epoch)}
-		first := int(layout.Owner(epoch.Stripes.Locate(m.Key), 0))
-		reply.Nodes = ListKnownNodes(v.log, first, first+layout.Replicas)
+		reply.Nodes = ListKnownNodes(v.log, layout.ListOwners(epoch.Stripes.Locate(m.Key)))
 		sendLookupReply(session, reply)
 	})
 }
 
 func (v *Voter) newLookupReply(m *clientwire.Lookup) *clientwire.LookupReply {
 	reply := &clientwire.LookupReply{
-		ID: m.ID, Replicas: v.host.Layout.Replicas, AddressBookVersion: v.log.GetAddressBook().Version,
+		ID: m.ID, Replicas: v.host.Genesis.Replicas, AddressBookVersion: v.log.GetAddressBook().Version,
 		EpochCount: v.host.Registry.EpochCount(),
 	}
 	if m.IncludeMeshName {
@@ -79,7 +78,7 @@ func (v *Voter) buildPage(m *clientwire.Lookup) *clientwire.LookupReply {
 	reply, book := v.newLookupReply(m), v.log.GetAddressBook()
 	// A peer's revocation does not raise the version.
 	if book.Version > m.AddressBookVersion || book.Version == m.AddressBookVersion && v.log.HasPeerRevocations() {
-		reply.Nodes = ListKnownNodes(v.log, 0, len(book.Nodes))
+		reply.Nodes = ListKnownNodes(v.log, book.ListMembers())
 	}
 	reply.NextEpochID = reply.EpochCount
 	stripeCount := 0
@@ -98,21 +97,12 @@ func getPlacement(epoch *registry.Epoch) clientwire.Placement {
 	return clientwire.Placement{Committee: epoch.Name, Epoch: epoch.Number, Stripes: epoch.Stripes}
 }
 
-// ListNodes returns those nodes of book whose IDs are at least first and below end.
-func ListNodes(book *topology.AddressBook, first, end int) []clientwire.Node {
-	var nodes []clientwire.Node
-	for id := first; id < min(end, len(book.Nodes)); id++ {
-		address := &book.Nodes[id]
-		nodes = append(nodes, clientwire.Node{ID: topology.NodeID(id), Endpoint: address.API, MinKeyGeneration: address.Keys.MinGeneration})
-	}
-	return nodes
-}
-
-// ListKnownNodes is ListNodes for the address book of log, with the revocations that log has from peers' books.
-func ListKnownNodes(log *registrylog.Log, first, end int) []clientwire.Node {
-	nodes := ListNodes(log.GetAddressBook(), first, end)
-	for index := range nodes {
-		nodes[index].MinKeyGeneration = log.GetBookKeys(nodes[index].ID).MinGeneration
+// ListKnownNodes returns those of ids that the address book of log has, with the revocations that log has from peers' books.
+func ListKnownNodes(log *registrylog.Log, ids []topology.NodeID) (nodes []clientwire.Node) {
+	for _, id := range ids {
+		if address := log.GetAddressBook().Find(id); address != nil {
+			nodes = append(nodes, clientwire.Node{ID: id, Endpoint: address.API, MinKeyGeneration: log.GetBookKeys(id).MinGeneration})
+		}
 	}
 	return nodes
 }

@@ -31,11 +31,10 @@ func sendLookupReply(session Session, reply *clientwire.LookupReply) {
 // revoked. The version in the vote cannot ensure that, because address books may diverge.
 func (v *Voter) announceRevocations(session Session) {
 	h, sent := v.host, session.GetSentRevocations()
-	first := int(h.Layout.Owner(h.Group, 0))
 	for slot := range h.Layout.Replicas {
 		if node := h.Layout.Owner(h.Group, slot); v.log.GetBookKeys(node).MinGeneration > sent.minGenerations[node] {
 			reply := v.newLookupReply(&clientwire.Lookup{ID: clientwire.AnnouncementID})
-			reply.Nodes = ListKnownNodes(v.log, first, first+h.Layout.Replicas)
+			reply.Nodes = ListKnownNodes(v.log, h.Layout.ListOwners(h.Group))
 			sendLookupReply(session, reply)
 			return
 		}

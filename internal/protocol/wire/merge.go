@@ -52,7 +52,7 @@ func (m *Merge) Code(c *codec.Coder) {
 // PeekMergeKey returns the key of message, if it is a Merge. It validates nothing,
 // so the result is only a hint.
 func PeekMergeKey(message Encoded) (key locator.Key, isMerge bool) {
-	if len(message) == 0 || Kind(message[0]) != kindMerge {
+	if peekKind(message) != kindMerge {
 		return key, false
 	}
 	space, length := binary.Uvarint(message[1:])

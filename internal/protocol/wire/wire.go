@@ -1,7 +1,7 @@
 // Package wire defines the messages between verifiers.
 //
 // A message is its kind (one byte) followed by its fields in the encoding of
-// package codec. The protocol name that TLS negotiates carries the version.
+// package codec. The top bit of that byte is set if the sender's groups have an added owner. The protocol name that TLS negotiates carries the version.
 // Any message may be lost, delayed, duplicated or reordered.
 package wire
 
@@ -24,6 +24,9 @@ type Message interface {
 
 // Kind is a message's type on the wire.
 type Kind uint8
+
+// addedOwnerFlag is the bit of a message's first byte that is not part of its Kind.
+const addedOwnerFlag = 0x80
 
 // The values are part of the wire format: only append.
 const (
@@ -135,12 +138,27 @@ func Append(c *codec.Coder, buffer []byte, message Message) []byte {
 	return c.Append(append(buffer, byte(message.Kind())), message)
 }
 
+// MarkAddedOwner notes in message that its sender has a layout with an added owner.
+func MarkAddedOwner(message Encoded) { message[0] |= addedOwnerFlag }
+
+// HasAddedOwner reports whether MarkAddedOwner was called for message, which is not empty.
+func HasAddedOwner(message Encoded) bool { return message[0]&addedOwnerFlag != 0 }
+
+// peekKind returns 0 for an empty message.
+func peekKind(message Encoded) Kind {
+	if len(message) == 0 {
+		return 0
+	}
+	return Kind(message[0] &^ addedOwnerFlag)
+}
+
 // Decode parses one message, which aliases data.
 func Decode(c *codec.Coder, data []byte) (Message, error) {
-	if len(data) == 0 || data[0] == 0 || int(data[0]) >= len(constructors) {
+	kind := peekKind(data)
+	if kind == 0 || int(kind) >= len(constructors) {
 		return nil, fmt.Errorf("%w: unknown message kind %v", codec.ErrMalformed, data[:min(1, len(data))])
 	}
-	message := constructors[data[0]]()
+	message := constructors[kind]()
 	if err := c.Decode(data[1:], message); err != nil {
 		return nil, fmt.Errorf("decode %T: %w", message, err)
 	}
@@ -170,7 +188,7 @@ type Decoder struct {
 // data and is valid until the next call; any other message is the caller's to keep.
 func (d *Decoder) Decode(data Encoded) (Message, error) {
 	if len(data) > 0 {
-		switch Kind(data[0]) {
+		switch peekKind(data) {
 		case kindMerge:
 			return &d.merge, d.coder.Decode(data[1:], &d.merge)
 		case kindMergeReply:

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -37,6 +38,19 @@ func FormatAddedOwnersURI(count int) string { return addedOwnersPrefix + strconv
 // GetAddedOwnerCount returns how many of the owners in GetReplicas were added after the mesh's creation.
 func GetAddedOwnerCount(leaf *x509.Certificate) (int, error) {
 	return parseOwnerCount(leaf, addedOwnersPrefix, "added owner count")
+}
+
+// GetLayout returns the layout that leaf states, whose Replicas is 0 if it states none.
+func GetLayout(leaf *x509.Certificate) (topology.Layout, error) {
+	replicas, replicasErr := GetReplicas(leaf)
+	addedCount, addedErr := GetAddedOwnerCount(leaf)
+	switch grown := topology.GrownLayout; {
+	case replicasErr != nil || addedErr != nil || addedCount == 0:
+		return topology.Layout{Replicas: replicas}, errors.Join(replicasErr, addedErr)
+	case replicas == grown.Replicas && addedCount == grown.CountAddedOwners():
+		return grown, nil
+	}
+	return topology.Layout{}, fmt.Errorf("the certificate of %q states %d added owners of %d, expected 1 of 6", leaf.Subject.CommonName, addedCount, replicas)
 }
 
 func parseOwnerCount(leaf *x509.Certificate, prefix, description string) (int, error) {

@@ -48,16 +48,16 @@ type Removal struct {
 	IsClockMeasured bool
 }
 
-// FormatSuccessor returns the content of the file that follows r, with the revocations of addresses
+// FormatSuccessor returns the content of the file that follows r, with the revocations of book
 // and known, or nil if there are none. A revocation that r lacks gets the time now, and the lead in clocks of the machine that it removes.
-func (r *RevokedNodes) FormatSuccessor(addresses []topology.Address, known map[string]topology.KeyGeneration, now time.Time, clocks map[topology.NodeID]NodeClock) ([]byte, error) {
+func (r *RevokedNodes) FormatSuccessor(book *topology.AddressBook, known map[string]topology.KeyGeneration, now time.Time, clocks map[topology.NodeID]NodeClock) ([]byte, error) {
 	file := RevokedNodes{
 		FormatVersion: revokedNodesFormatVersion, MinKeyGenerations: map[string]topology.KeyGeneration{},
 		RemovalTimes: map[string]map[topology.KeyGeneration]time.Time{}, ClockLeadsMs: map[string]map[topology.KeyGeneration]int64{},
 	}
 	maps.Copy(file.MinKeyGenerations, known)
-	for index, address := range addresses {
-		if name := topology.NodeID(index).String(); address.Keys.MinGeneration > known[name] {
+	for node, address := range book.All() {
+		if name := node.String(); address.Keys.MinGeneration > known[name] {
 			file.MinKeyGenerations[name] = address.Keys.MinGeneration
 		}
 	}

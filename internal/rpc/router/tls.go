@@ -42,11 +42,11 @@ func addNodeCheck(config *tls.Config, groupSize *collector.GroupSize, check func
 		if err != nil {
 			return fmt.Errorf("server %q is not a node: %w", server.Name, err)
 		}
-		replicas, err := credentials.GetReplicas(leaf)
+		layout, err := credentials.GetLayout(leaf)
 		if err != nil {
 			return err
 		}
-		if err := groupSize.AddCertified(node, replicas); err != nil {
+		if err := groupSize.AddCertified(node, layout); err != nil {
 			return err
 		}
 		return check(node, server.KeyGeneration)

@@ -39,7 +39,7 @@ func (m *Mesh) OpenAdminService(id topology.NodeID) qcmeshv1connect.AdminService
 	administrator, err := credentials.LoadCredentials(meshdirectory.GetAdminDirectory(m.Directory))
 	RequireNoError(m.t, err)
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: administrator.ClientConfig(), DisableKeepAlives: true}}
-	return qcmeshv1connect.NewAdminServiceClient(httpClient, "https://"+mesh.AddressBook.Nodes[id].API)
+	return qcmeshv1connect.NewAdminServiceClient(httpClient, "https://"+mesh.AddressBook.Find(id).API)
 }
 
 func checkMark(ctx context.Context, service qcmeshv1connect.AdminServiceClient, owner topology.NodeID, signed *certificate.Certificate) error {

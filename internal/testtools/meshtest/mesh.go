@@ -93,25 +93,13 @@ func NewContext(t testing.TB) context.Context {
 
 // ListOwners returns the nodes of groups in a mesh with groups of five.
 func ListOwners(groups ...topology.GroupID) []topology.NodeID {
-	return listOwners(topology.Layout{Replicas: meshdirectory.PreviousDefaultReplicas}, groups)
+	return topology.Layout{Replicas: meshdirectory.PreviousDefaultReplicas}.ListOwners(groups...)
 }
 
 // ListOwners returns the nodes of groups, for any group size.
 func (m *Mesh) ListOwners(groups ...topology.GroupID) []topology.NodeID {
 	m.t.Helper()
-	mesh, err := meshdirectory.LoadMeshWithoutKeys(m.Directory)
-	RequireNoError(m.t, err)
-	return listOwners(topology.Layout{Replicas: mesh.Genesis.Replicas}, groups)
-}
-
-func listOwners(layout topology.Layout, groups []topology.GroupID) []topology.NodeID {
-	var owners []topology.NodeID
-	for _, group := range groups {
-		for slot := range layout.Replicas {
-			owners = append(owners, layout.Owner(group, slot))
-		}
-	}
-	return owners
+	return m.loadAdminDirectory().GetLayout().ListOwners(groups...)
 }
 
 // RunCommand is the package's RunCommand with --directory set to the mesh.

@@ -43,12 +43,12 @@ func (m *mesh) placeNodes(ids ...topology.NodeID) authority.Signed {
 	book := &m.addressBook
 	book.Version++
 	for _, id := range ids {
-		book.Nodes[id].Peer = fmt.Sprintf("%s.version-%d", id, book.Version)
-		book.Nodes[id].API = book.Nodes[id].Peer
+		book.Find(id).Peer = fmt.Sprintf("%s.version-%d", id, book.Version)
+		book.Find(id).API = book.Find(id).Peer
 	}
 	signed := m.signAddressBook()
 	for _, id := range ids {
-		m.nodes[id].placement = placement{address: book.Nodes[id].Peer, addressBook: signed, keyGeneration: book.Nodes[id].Keys.MinGeneration}
+		m.getNode(id).placement = placement{address: book.Find(id).Peer, addressBook: signed, keyGeneration: book.Find(id).Keys.MinGeneration}
 	}
 	return signed
 }
@@ -69,7 +69,10 @@ func (m *mesh) placeAllNodes() {
 
 // findAddressedProcess returns the process that sender's address book leads to, or nil.
 func (n *node) findAddressedProcess(sender *process) *process {
-	return n.findProcessAt(sender.verifier.Log.GetAddressBook().Nodes[n.id].Peer, int(n.routes>>sender.node.id&1))
+	if !sender.verifier.Log.GetAddressBook().Has(n.id) {
+		return nil
+	}
+	return n.findProcessAt(sender.verifier.Log.GetAddressBook().Find(n.id).Peer, int(n.routes>>n.mesh.getIndex(sender.node.id)&1))
 }
 
 // findProcessAt returns a process that listens at address, or nil. Of two, choice selects one.
@@ -97,8 +100,10 @@ func (n *node) switchOffIsolatedCopy() {
 		if len(n.disks) == 1 || d.process == nil || d.address == n.address && (d == n.current || d.process == n.findAddressedProcess(d.process)) {
 			continue
 		}
-		known := d.process.verifier.Log.GetAddressBook().Nodes
-		if n.mesh.countOwners(n.group, func(peer *node) bool { return peer != n && known[peer.id].Peer == peer.address }) == 0 {
+		known := d.process.verifier.Log.GetAddressBook()
+		if n.mesh.countOwners(n.group, func(peer *node) bool {
+			return peer != n && known.Has(peer.id) && known.Find(peer.id).Peer == peer.address
+		}) == 0 {
 			n.switchOff(d)
 			return
 		}
@@ -182,9 +187,9 @@ func (g *faultGenerator) moveNode(p *process) {
 	}
 	g.mark(replacedMachine)
 	oldMachine := n.disks[0]
-	if int(n.group) >= g.genesis.GroupCount {
+	if int(n.group) >= g.genesis.GroupCount || n.id.IsAdded() {
 		// Nodes take a move of an added node without a new key for another copy's addition.
-		g.addressBook.Nodes[n.id].Keys = topology.KeyState{MinGeneration: topology.KeyGeneration(g.addressBook.Version + 1)}
+		g.addressBook.Find(n.id).Keys = topology.KeyState{MinGeneration: topology.KeyGeneration(g.addressBook.Version + 1)}
 	}
 	signed := g.placeNodes(n.id)
 	n.replaceDisk(emptyImage)

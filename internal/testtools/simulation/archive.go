@@ -23,7 +23,7 @@ func (m *mesh) checkArchived(encoded []byte) {
 	if codec.Decode(encoded, &entry) != nil || len(entry.Updates)+len(entry.Evidence) == 0 {
 		return
 	}
-	if count := m.archivingSlots[string(encoded)].Count(); count < m.layout.Majority() {
-		reportViolation("durability", "%d owners have archived a chosen registry entry, expected %d", count, m.layout.Majority())
+	if count := m.archivingSlots[string(encoded)].Count(); count < m.getMinQuorum() {
+		reportViolation("durability", "%d owners have archived a chosen registry entry, expected %d", count, m.getMinQuorum())
 	}
 }

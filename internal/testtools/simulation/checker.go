@@ -178,7 +178,7 @@ func (k *checker) checkAcceptance(c *call, history *keyHistory) {
 	if earlier := history.accepted; earlier != nil && earlier.digest != c.digest {
 		reportViolation("P1", "%s accepted %s, and %s accepted %s", earlier.decider, earlier.submission, c.decider, c.submission)
 	}
-	if c.reachedCount < k.mesh.layout.Majority() {
+	if c.reachedCount < k.mesh.getMinQuorum() {
 		reportViolation("P2", "%s accepted %s after hearing from %d owners", c.decider, c.submission, c.reachedCount)
 	}
 	if c.result.Weight < k.logged.getThreshold(c.key) || c.start.stored.isSealed(c.key) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector"
 	"github.com/wilhaven/qcmesh/internal/protocol/voter"
@@ -98,7 +99,7 @@ func (c *connection) connect(address string) {
 		return
 	}
 	s.runEvent(func() {
-		err := s.directory.GroupSize.AddCertified(c.node.id, s.certifiedReplicas)
+		err := s.directory.GroupSize.AddCertified(c.node.id, s.getCertifiedLayout(c.node))
 		if err == nil {
 			err = s.collector.HandleConnect(c.link, c.node.id, c.server.disk.keyGeneration)
 		}
@@ -106,6 +107,14 @@ func (c *connection) connect(address string) {
 			c.closeWithError(err)
 		}
 	})
+}
+
+// getCertifiedLayout returns what the certificate of n states. The initial owners keep theirs from before a growth.
+func (s *service) getCertifiedLayout(n *node) topology.Layout {
+	if n.id.IsAdded() {
+		return topology.GrownLayout
+	}
+	return topology.Layout{Replicas: s.certifiedReplicas}
 }
 
 // Close implements collector.Environment.

@@ -82,7 +82,7 @@ func (s *service) findUnusedMajority(c *call) (found *exchange) {
 	var explanations []*exchange
 	for _, id := range slices.Sorted(maps.Keys(s.exchanges)) {
 		e := s.exchanges[id]
-		if e.isDecided && e.alternatives == nil || e.submission != c.submission || e.startEvent < c.startEvent || s.countVoters(e) < s.mesh.layout.Majority() {
+		if e.isDecided && e.alternatives == nil || e.submission != c.submission || e.startEvent < c.startEvent || s.countVoters(e) < s.mesh.getMinQuorum() {
 			continue
 		}
 		if e.proven&findCountedSigners(c.result) == 0 {

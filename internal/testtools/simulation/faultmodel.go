@@ -21,7 +21,9 @@ type faultBound struct {
 }
 
 // toleratesSilentOwner reports whether a group has the size that the fault model requires for that.
-func (m *mesh) toleratesSilentOwner() bool { return m.layout.Replicas == 6 }
+func (m *mesh) toleratesSilentOwner() bool {
+	return m.layout.Replicas == 6 && !m.growth.mayDecideWithThree
+}
 
 func (m *mesh) drawFaultBound(group topology.GroupID) (bound faultBound) {
 	owners := m.getOwners(group)

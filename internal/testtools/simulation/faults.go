@@ -115,7 +115,7 @@ func (g *faultGenerator) startTriggers(end time.Duration) {
 			return
 		}
 		remainingCount--
-		target := drawElement(g.random, p.from, g.nodes[p.to.Node].findProcess(0))
+		target := drawElement(g.random, p.from, g.getNode(p.to.Node).findProcess(0))
 		g.schedule(min(g.drawDuration(g.maxNetworkDelay), end-g.now), func() { g.injectFault(target) })
 	}
 }
@@ -273,11 +273,11 @@ func (g *faultGenerator) addFilter(matches func(*packet) bool) {
 // partitionNetwork separates a node, a group or a random set from the rest, in
 // one direction or in both.
 func (g *faultGenerator) partitionNetwork(p *process) {
-	group := (uint64(1)<<g.layout.Replicas - 1) << g.layout.Owner(p.node.group, 0)
-	side := drawElement(g.random, 1<<p.node.id, group, g.random.Uint64())
+	group := (uint64(1)<<g.layout.Replicas - 1) << (int(p.node.group) * g.layout.Replicas)
+	side := drawElement(g.random, 1<<g.getIndex(p.node.id), group, g.random.Uint64())
 	side, isOneWay := drawElement(g.random, side, ^side), g.drawBool(0.5)
 	g.addFilter(func(p *packet) bool {
-		source, destination := side>>p.from.node.id&1, side>>p.to.Node&1
+		source, destination := side>>g.getIndex(p.from.node.id)&1, side>>g.getIndex(p.to.Node)&1
 		return source != destination && (!isOneWay || source == 1)
 	})
 }
@@ -300,7 +300,7 @@ func (g *faultGenerator) filterLinks(*process) {
 	}
 	g.addFilter(func(p *packet) bool {
 		kind := buildKindMask(p.message)
-		return repairKinds&kind != 0 || kinds&kind != 0 && destinations[p.from.node.id]>>p.to.Node&1 == 1
+		return repairKinds&kind != 0 || kinds&kind != 0 && destinations[g.getIndex(p.from.node.id)%len(destinations)]>>g.getIndex(p.to.Node)&1 == 1
 	})
 }
 

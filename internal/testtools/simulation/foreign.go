@@ -45,9 +45,9 @@ func (i image) removeIdentity() image {
 // requireRejection starts node id of this mesh or of the other on content, which it must
 // refuse without a write. It returns the node's error message.
 func (m *mesh) requireRejection(id topology.NodeID, isOtherMesh bool, content image) string {
-	p := &process{mesh: m, node: m.nodes[id], disk: &disk{image: content}}
+	p := &process{mesh: m, node: m.getNode(id), disk: &disk{image: content}}
 	p.store = openStore(p)
-	config := protocol.Config{AddressBook: m.nodes[id].addressBook, Host: host.Config{
+	config := protocol.Config{AddressBook: m.getNode(id).addressBook, Host: host.Config{
 		ID: id, Genesis: m.genesis, Store: p.store, Environment: inertEnvironment{}, Machine: p,
 		Random: rand.New(rand.NewPCG(0, 0)), Logger: slog.New(slog.DiscardHandler),
 	}}
@@ -76,7 +76,7 @@ func (g *faultGenerator) swapDisks(p *process) {
 		if other != n {
 			g.requireRejection(other.id, false, content)
 		}
-		if g.layout.Slot(other.id) != g.layout.Slot(n.id) {
+		if g.layout.Slot(other.id) != g.layout.Slot(n.id) && !g.layout.HasAddedOwner { // The first release had no added owners.
 			g.requireRejection(other.id, false, content.removeIdentity())
 		}
 		n.crash()

@@ -109,7 +109,8 @@ type mesh struct {
 	archivingSlots     map[string]quorum.Slots
 	hasDeclaredAnchors bool
 	operator
-	bound faultBound
+	bound  faultBound
+	growth growthState
 
 	// processes has every process ever started, indexed by its link minus 1.
 	processes []*process
@@ -192,8 +193,15 @@ func (m *mesh) runUntilTimeout(timeout time.Duration, check func() error) {
 func (m *mesh) getGroupCount() int { return len(m.nodes) / m.layout.Replicas }
 
 func (m *mesh) getOwners(group topology.GroupID) []*node {
-	return m.nodes[m.layout.Owner(group, 0):][:m.layout.Replicas]
+	return m.nodes[int(group)*m.layout.Replicas:][:m.layout.Replicas]
 }
+
+// getIndex returns the index of id in m.nodes.
+func (m *mesh) getIndex(id topology.NodeID) int {
+	return int(m.layout.Group(id))*m.layout.Replicas + m.layout.Slot(id)
+}
+
+func (m *mesh) getNode(id topology.NodeID) *node { return m.nodes[m.getIndex(id)] }
 
 func (m *mesh) drawBool(probability float64) bool {
 	return probability > 0 && m.random.Float64() < probability

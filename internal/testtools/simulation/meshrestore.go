@@ -58,7 +58,7 @@ func (m *mesh) runMeshRestore() {
 	}
 	if backup.damagedSurvivor == nil {
 		for group := range topology.GroupID(m.getGroupCount()) {
-			m.damageBackups(backup.disks[m.layout.Owner(group, 0):][:m.layout.Replicas])
+			m.damageBackups(backup.disks[int(group)*m.layout.Replicas:][:m.layout.Replicas])
 		}
 	}
 	abandoned := m.rollBackMesh(backup, m.nodes...)
@@ -149,7 +149,7 @@ func (m *mesh) rollBackMesh(backup meshBackup, nodes ...*node) (abandoned []imag
 		abandoned[index].isAbandoned = m.hasAbandonedEntries(&abandoned[index])
 	}
 	if n := backup.damagedSurvivor; n != nil {
-		backup.disks[n.id] = abandoned[n.id].loseEntry(m.restores.sharedSize)
+		backup.disks[n.getIndex()] = abandoned[n.getIndex()].loseEntry(m.restores.sharedSize)
 	}
 	replace := (*node).replaceDisk
 	if backup.keepsAnchors {
@@ -158,8 +158,8 @@ func (m *mesh) rollBackMesh(backup meshBackup, nodes ...*node) (abandoned []imag
 		replace = (*node).revertMachine
 	}
 	for _, n := range nodes {
-		replace(n, backup.disks[n.id])
-		n.backups = backup.olderImages[n.id]
+		replace(n, backup.disks[n.getIndex()])
+		n.backups = backup.olderImages[n.getIndex()]
 	}
 	m.runFor(witnessDelay) // no connection outlives its machine's rollback
 	*m.checker, m.restores.isRolledBack = *backup.checker, true
@@ -226,7 +226,7 @@ func (p *process) hasLongerLogThanIntactOwners() bool {
 }
 
 func (g *faultGenerator) startAbandonedBackup(p *process) {
-	content := g.restores.abandonedDisks[p.node.id]
+	content := g.restores.abandonedDisks[p.node.getIndex()]
 	if g.drawBool(0.5) {
 		content = g.drawSalvage(content)
 	}

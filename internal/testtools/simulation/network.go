@@ -24,6 +24,8 @@ type packet struct {
 	from    *process
 	to      host.Peer
 	message wire.Message
+	// hasAddedOwner is the flag in the encoding.
+	hasAddedOwner bool
 }
 
 // filter intercepts the packets that match when they are sent.
@@ -72,7 +74,7 @@ func (n *network) removeFilters() {
 
 func (n *network) send(from *process, to host.Peer, message wire.Encoded) {
 	for isSending := !n.mesh.drawBool(n.mesh.lossRate); isSending; isSending = n.mesh.drawBool(n.mesh.duplicationRate) {
-		n.route(&packet{from, to, n.decodeMessage(from, message)})
+		n.route(&packet{from, to, n.decodeMessage(from, message), wire.HasAddedOwner(message)})
 	}
 }
 
@@ -115,7 +117,7 @@ func (m *mesh) drawNetworkDelay() time.Duration {
 // deliver resolves an address only now, so a packet can reach a process that
 // started after it was sent. A link leads to one process only.
 func (n *network) deliver(p *packet) {
-	m, destination := n.mesh, n.mesh.nodes[p.to.Node]
+	m, destination := n.mesh, n.mesh.getNode(p.to.Node)
 	receiver := destination.findAddressedProcess(p.from)
 	if p.to.Link != 0 {
 		receiver = m.processes[p.to.Link-1]
@@ -136,6 +138,9 @@ func (n *network) deliver(p *packet) {
 			return
 		}
 		n.buffer = wire.Append(&n.coder, n.buffer[:0], p.message)
+		if p.hasAddedOwner {
+			wire.MarkAddedOwner(n.buffer)
+		}
 		receiver.verifier.HandleMessage(from, n.buffer)
 		clear(n.buffer) // exposes a handler that retains the bytes
 	})

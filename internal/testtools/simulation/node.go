@@ -137,3 +137,6 @@ func (n *node) findProcess(choice uint64) *process {
 	}
 	return nil
 }
+
+// getIndex returns the index of n in mesh.nodes.
+func (n *node) getIndex() int { return n.mesh.getIndex(n.id) }

@@ -66,7 +66,7 @@ func (s *service) checkSignedVote(sender *node, vote *clientwire.Vote) {
 	}
 	added, signed := &signedVote{requestID: vote.ID}, s.exchanges[vote.ID].buildCertificate()
 	requireDecoded(vote.Attestation, codec.Decode(vote.Attestation, &added.Attestation))
-	added.FillFromVote(&signed, s.mesh.layout, sender.id, vote)
+	added.FillFromVote(&signed, vote.GetLayout(), sender.id, vote)
 	for _, receiver := range s.mesh.services {
 		for _, earlier := range receiver.signedVotes {
 			if earlier.requestID != vote.ID && canShareReceipt(&earlier.Attestation, &added.Attestation) {
@@ -114,7 +114,7 @@ func (s *service) checkReceipt(c *call, result *certificate.Result) {
 		slots |= 1 << m.layout.Slot(node)
 		m.markIf(batchedReceipt, len(vote.Path) > 1) // the first sibling is the binding
 	}
-	if slots.Count() < m.layout.Majority() {
+	if slots.Count() < max(m.getMinQuorum(), topology.Layout{Replicas: r.Replicas}.Majority()) {
 		reportViolation("receipts", "the receipt for %s has votes of the slots %b only", c.submission, slots)
 	}
 }

@@ -51,7 +51,7 @@ func (m *mesh) startRestoreStrays(nodes []*node, latest []image) {
 	rate := drawElement(m.random, 0, 0.3, 1)
 	for _, n := range nodes {
 		if m.drawBool(rate) {
-			stray := n.startStray(latest[n.id])
+			stray := n.startStray(latest[n.getIndex()])
 			stray.schedule(m.drawDuration(4*witnessDelay), stray.crash)
 		}
 	}

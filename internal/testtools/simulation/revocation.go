@@ -37,7 +37,7 @@ func (p *process) admitPeer(from host.Peer, sender *process) bool {
 func (n *node) revokeKeys() authority.Signed {
 	book := &n.mesh.addressBook
 	book.Version++
-	book.Nodes[n.id].Keys = topology.KeyState{MinGeneration: topology.KeyGeneration(book.Version), AwaitsReplacement: true}
+	book.Find(n.id).Keys = topology.KeyState{MinGeneration: topology.KeyGeneration(book.Version), AwaitsReplacement: true}
 	n.mesh.logf("%s is revoked", n.id)
 	return n.mesh.signAddressBook()
 }
@@ -47,7 +47,7 @@ func (n *node) revokeKeys() authority.Signed {
 func (n *node) replaceKeys(isMoved bool) authority.Signed {
 	m := n.mesh
 	generation := topology.KeyGeneration(m.addressBook.Version + 1)
-	m.addressBook.Nodes[n.id].Keys = topology.KeyState{MinGeneration: generation, Hash: hashKey(n.id, generation, false)}
+	m.addressBook.Find(n.id).Keys = topology.KeyState{MinGeneration: generation, Hash: hashKey(n.id, generation, false)}
 	if isMoved {
 		m.placeNodes(n.id)
 	} else {

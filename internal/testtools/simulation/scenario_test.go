@@ -123,7 +123,7 @@ func matchSender(nodes ...*node) predicate {
 }
 
 func matchReceiver(nodes ...*node) predicate {
-	return func(p *packet) bool { return slices.Contains(nodes, p.from.mesh.nodes[p.to.Node]) }
+	return func(p *packet) bool { return slices.Contains(nodes, p.from.mesh.getNode(p.to.Node)) }
 }
 
 func matchAll(predicates []predicate) predicate {

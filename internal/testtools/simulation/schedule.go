@@ -141,6 +141,9 @@ func (w *workload) runFaults() {
 	if m.bound.silent != nil {
 		m.restoreIfEntryIsAmbiguous()
 	}
+	if m.growth.mayDecideWithThree {
+		m.waitForGrowth()
+	}
 	m.waitUntilSettled()
 	m.markIf(evidenceAfterFaults, m.checker.logged.accused != accused)
 	w.finishUpdates()

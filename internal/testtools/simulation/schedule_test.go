@@ -46,6 +46,10 @@ func requireSituations(t *testing.T, reachedCounts [situationCount]int, first, e
 	}
 }
 
+func TestSchedulesWithGrowth(t *testing.T) {
+	runSchedules(t, RunGrowthSchedule, (*scheduleCount+7)/8)
+}
+
 func TestRestoresWithDamageAndStrayCopies(t *testing.T) {
 	runSchedules(t, RunRestoreSchedule, (*scheduleCount+7)/8)
 }

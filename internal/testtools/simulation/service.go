@@ -74,9 +74,9 @@ func (m *mesh) addService(config serviceConfig) *service {
 	}
 	s := m.startService(fmt.Sprintf("service-%d", len(m.services)), collector.NewDirectory(seeds, 0), config.isCoordinated)
 	s.directory.GroupSize.RequireReplicas(config.configuredReplicas, "configuredReplicas")
-	s.isMisconfigured = config.configuredReplicas != 0 && config.configuredReplicas != m.layout.Replicas
+	s.isMisconfigured = config.configuredReplicas != 0 && config.configuredReplicas != m.genesis.Replicas
 	if !config.learnsReplicas {
-		s.certifiedReplicas = m.layout.Replicas
+		s.certifiedReplicas = m.genesis.Replicas
 	}
 	s.asksForReceipts = config.asksForReceipts
 	return s
@@ -177,11 +177,11 @@ func (s *service) runCall(c *call, request *collector.Call) {
 func (p *process) forward(c *call, group topology.GroupID, arrival time.Time) {
 	m := p.mesh
 	if p.forwarder == nil {
-		p.forwarder = m.startService("the forwarder of "+p.String(), collector.NewDirectory(nil, m.layout.Replicas), false)
+		p.forwarder = m.startService("the forwarder of "+p.String(), collector.NewDirectory(nil, m.genesis.Replicas), false)
 		p.forwarder.host, p.forwarder.clockBase = p, p.clockBase
 	}
 	f, book := p.forwarder, p.verifier.Log.GetAddressBook()
-	f.directory.SetNodes(book.Version, voter.ListKnownNodes(p.verifier.Log, 0, len(book.Nodes)))
+	f.directory.SetNodes(book.Version, voter.ListKnownNodes(p.verifier.Log, book.ListMembers()))
 	c.decider = f
 	deadline := arrival.Add(collector.AttemptTimeout)
 	if deadline.Before(f.getTime()) {

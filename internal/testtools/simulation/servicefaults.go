@@ -11,7 +11,7 @@ import (
 func (m *mesh) addServices() {
 	m.serviceRate = drawElement(m.random, 0, 0.7, 0.7, 0.9, 1)
 	for range 1 + m.random.IntN(3) {
-		s := m.addService(serviceConfig{isCoordinated: m.drawBool(0.15), learnsReplicas: m.layout.Replicas == 5 && m.drawBool(0.3)})
+		s := m.addService(serviceConfig{isCoordinated: m.drawBool(0.15), learnsReplicas: m.genesis.Replicas == 5 && m.drawBool(0.3)})
 		s.asksForReceipts = len(m.clients) == 1 && !s.collector.IsCoordinated
 		s.isForgingProofs, s.isDeclined = m.drawBool(0.1), m.drawBool(0.3)
 		s.segmentLossRate = drawElement(m.random, 0, 0, 0.01, 0.05)

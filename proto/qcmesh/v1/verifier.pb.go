@@ -2309,6 +2309,9 @@ type GetTopologyResponse struct {
 	// The groups that `qcmesh topology retire` has removed. Their nodes are listed
 	// with the endpoints and sites of group 0, which refuses their keys as sealed.
 	RetiredGroups []uint32 `protobuf:"varint,20,rep,packed,name=retired_groups,json=retiredGroups,proto3" json:"retired_groups,omitempty"`
+	// 0 unless `qcmesh topology grow` has begun, and 9 once it is complete. From
+	// step 2 on, replicas is 6, and nodes has each group's added owner after the others.
+	GrowthStep    uint32 `protobuf:"varint,21,opt,name=growth_step,json=growthStep,proto3" json:"growth_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2397,6 +2400,13 @@ func (x *GetTopologyResponse) GetRetiredGroups() []uint32 {
 		return x.RetiredGroups
 	}
 	return nil
+}
+
+func (x *GetTopologyResponse) GetGrowthStep() uint32 {
+	if x != nil {
+		return x.GrowthStep
+	}
+	return 0
 }
 
 type ExportRegistryRequest struct {
@@ -3732,7 +3742,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\tPlacement\x12\x1c\n" +
 	"\tcommittee\x18\x01 \x01(\tR\tcommittee\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xd0\x02\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xf1\x02\n" +
 	"\x13GetTopologyResponse\x12\x12\n" +
 	"\x04mesh\x18\x01 \x01(\tR\x04mesh\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x120\n" +
@@ -3744,7 +3754,9 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\x15next_placement_offset\x18\x06 \x01(\rR\x13nextPlacementOffset\x12\x1f\n" +
 	"\vepoch_count\x18\a \x01(\rR\n" +
 	"epochCount\x12%\n" +
-	"\x0eretired_groups\x18\x14 \x03(\rR\rretiredGroups\"N\n" +
+	"\x0eretired_groups\x18\x14 \x03(\rR\rretiredGroups\x12\x1f\n" +
+	"\vgrowth_step\x18\x15 \x01(\rR\n" +
+	"growthStep\"N\n" +
 	"\x15ExportRegistryRequest\x12\x1f\n" +
 	"\vstart_index\x18\x01 \x01(\x04R\n" +
 	"startIndex\x12\x14\n" +

@@ -49,7 +49,7 @@ type Directory struct {
 }
 
 // New returns a directory that is filled from the verifiers at seeds.
-// A node passes its mesh's group size as trustedReplicas, and a client passes 0.
+// A node passes its mesh's initial group size as trustedReplicas, and a client passes 0.
 func New(seeds []string, trustedReplicas int) *Directory {
 	seeds = slices.Compact(slices.Sorted(slices.Values(seeds)))
 	return &Directory{
@@ -76,8 +76,8 @@ func (d *Directory) ListSeeds() []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(d.seeds, d.reloadedSeeds))))
 }
 
-// GetReplicas returns the group size, or 0 while it is not confirmed.
-func (d *Directory) GetReplicas() int { return d.GroupSize.GetReplicas() }
+// GetLayout returns the layout, whose Replicas is 0 while the group size is not confirmed.
+func (d *Directory) GetLayout() topology.Layout { return d.GroupSize.getLayout() }
 
 // GetMeshName returns the name in the latest lookup's reply, or "". A false one only wastes the client's signature
 // checks, because a request names the mesh for which it was checked.
@@ -183,7 +183,7 @@ func (d *Directory) ListNodeIDs() []topology.NodeID {
 // ListGroups returns, in order, the groups of the known nodes.
 func (d *Directory) ListGroups() []topology.GroupID {
 	groups := make(map[topology.GroupID]bool)
-	if layout := (topology.Layout{Replicas: d.GetReplicas()}); layout.Replicas > 0 {
+	if layout := d.GetLayout(); layout.Replicas > 0 {
 		for _, id := range d.ListNodeIDs() {
 			groups[layout.Group(id)] = true
 		}

@@ -29,7 +29,7 @@ func (d *Directory) GetAddressBookVersion(node topology.NodeID) uint64 {
 // ListLookupTargets returns the known nodes, and the fallback endpoints that are neither among them nor retired.
 func (d *Directory) ListLookupTargets() (nodeIDs []topology.NodeID, seeds []string) {
 	isKnown := make(map[string]bool)
-	if d.GetReplicas() > 0 {
+	if d.GetLayout().Replicas > 0 {
 		nodeIDs = d.ListNodeIDs()
 	}
 	for _, id := range nodeIDs {

@@ -3,6 +3,7 @@ package directory
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -18,14 +19,19 @@ const uncertifiedReplicas = 5
 // make a minority of votes a verdict, so it comes from the CA, which states it in node certificates.
 // A configured or a reported size is only ever compared with that one. It is safe for concurrent use.
 type GroupSize struct {
-	// confirmed is 0 while the size is unknown. It is written under mutex.
+	// confirmed is the initial size, or 0 while that is unknown. It is written under mutex.
 	confirmed atomic.Int64
+	// hasAddedOwner never becomes false again. A false report of it could only make calls hold: four of
+	// six votes include three of the initial five, so the collector then counts the votes of both sizes.
+	hasAddedOwner atomic.Bool
 
 	mutex sync.Mutex
 	// configured is 0 if any size is allowed. setting is its name in errors.
 	configured  int
 	setting     string
 	isCertified bool
+	// growthReporters have voted as one of six while hasAddedOwner was false.
+	growthReporters []topology.NodeID
 }
 
 func newGroupSize(certified int) *GroupSize {
@@ -34,29 +40,53 @@ func newGroupSize(certified int) *GroupSize {
 	return s
 }
 
-// GetReplicas returns the group size, or 0 while it is not confirmed.
-func (s *GroupSize) GetReplicas() int { return int(s.confirmed.Load()) }
+func (s *GroupSize) getInitialReplicas() int { return int(s.confirmed.Load()) }
 
-// RequireReplicas makes any size but configured an error that names setting. 0 allows any size.
+func (s *GroupSize) getLayout() topology.Layout {
+	if s.hasAddedOwner.Load() {
+		return topology.GrownLayout
+	}
+	return topology.Layout{Replicas: s.getInitialReplicas()}
+}
+
+// AddGrowthReport notes that node has voted with an added owner. A majority of five such nodes
+// confirms the growth, so fewer liars cannot take a spare owner from a group that has not grown.
+func (s *GroupSize) AddGrowthReport(node topology.NodeID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if layout := s.getLayout(); layout.Replicas == topology.GrowableReplicas && !slices.Contains(s.growthReporters, node) {
+		s.growthReporters = append(s.growthReporters, node)
+		s.hasAddedOwner.Store(len(s.growthReporters) >= layout.Majority())
+	}
+}
+
+// RequireReplicas makes any size but configured an error that names setting. 0 allows any size, and a mesh that has grown has both 5 and 6.
 func (s *GroupSize) RequireReplicas(configured int, setting string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.configured, s.setting = configured, setting
 }
 
-// AddCertified records the size that the verified TLS certificate of node states, which is 0
+// AddCertified records the layout that the verified TLS certificate of node states, which is zero
 // if it states none. After an error the driver must close the connection without sending.
-func (s *GroupSize) AddCertified(node topology.NodeID, replicas int) error {
+func (s *GroupSize) AddCertified(node topology.NodeID, layout topology.Layout) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	replicas := layout.CountInitialOwners()
 	if replicas == 0 {
 		return nil
+	}
+	if layout.HasAddedOwner && s.configured == layout.Replicas {
+		s.configured = replicas
 	}
 	if err := s.checkReplicas(replicas, "the certificate of "+node.String()+" states"); err != nil {
 		return err
 	}
 	s.isCertified = true
 	s.confirmed.Store(int64(replicas))
+	if layout.HasAddedOwner {
+		s.hasAddedOwner.Store(true)
+	}
 	return nil
 }
 
@@ -77,8 +107,8 @@ func (s *GroupSize) CheckReported(node topology.NodeID, replicas int) error {
 // checkReplicas compares replicas with the certified size or, without one, with the configured size.
 func (s *GroupSize) checkReplicas(replicas int, source string) error {
 	switch {
-	case s.isCertified && replicas != s.GetReplicas():
-		return fmt.Errorf("%s groups of %d, but another node's certificate states %d", source, replicas, s.GetReplicas())
+	case s.isCertified && replicas != s.getInitialReplicas():
+		return fmt.Errorf("%s groups of %d, but another node's certificate states %d", source, replicas, s.getInitialReplicas())
 	case replicas != cmp.Or(s.configured, replicas):
 		return fmt.Errorf("%w: %s is %d, but %s groups of %d; correct or remove that setting", outcome.ErrRejected, s.setting, s.configured, source, replicas)
 	}

@@ -118,8 +118,12 @@ func (d *Directory) joinNodes(r report, nodes []clientwire.Node) {
 		}
 	}
 	if r.followsFailure && len(nodes) > 0 {
+		isReported := make(map[topology.NodeID]bool, len(nodes))
+		for _, reported := range nodes {
+			isReported[reported.ID] = true
+		}
 		for _, id := range d.nodeIDs {
-			if known := d.nodes[id]; int(id) >= len(nodes) && !known.isConfirmed && !known.wasReached {
+			if known := d.nodes[id]; !isReported[id] && !known.isConfirmed && !known.wasReached {
 				known.setAddress(report{}, "", "")
 				d.nodes[id], hasNewList = known, true
 			}

@@ -18,7 +18,7 @@ func (p *Pool) FindReconnectedGroup(link *Link) (id topology.GroupID, isFound bo
 	if link.owner == nil || link.owner.voteLink != link {
 		return 0, false
 	}
-	g, connectedCount := p.groups[topology.Layout{Replicas: p.directory.GetReplicas()}.Group(link.Node)], 0
+	g, connectedCount := p.groups[p.directory.GetLayout().Group(link.Node)], 0
 	if g == nil {
 		return 0, false
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector/directory"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector/linkpool"
@@ -22,7 +21,7 @@ func (r *Resolver) RequestAddresses(g *linkpool.Group, link *linkpool.Link, key 
 func (r *Resolver) HandleAnnouncement(link *linkpool.Link, announcement *clientwire.LookupReply) {
 	r.directory.JoinReply(directory.Origin{Node: link.Node, Link: link}, &clientwire.LookupReply{AddressBookVersion: announcement.AddressBookVersion, Nodes: announcement.Nodes}, false)
 	r.pool.LimitGroupVersions()
-	layout := topology.Layout{Replicas: r.directory.GetReplicas()}
+	layout := r.directory.GetLayout()
 	if layout.Replicas == 0 {
 		return
 	}

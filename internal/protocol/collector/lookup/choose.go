@@ -48,7 +48,7 @@ func (r *Resolver) filterRecentLinks() (links []*linkpool.Link) {
 // chooseFurtherLink returns a link to a verifier that is not in asked, or nil. It prefers
 // another group, because the recent links often lead to one, which may have failed as a whole.
 func (r *Resolver) chooseFurtherLink(asked []*linkpool.Link) *linkpool.Link {
-	layout := topology.Layout{Replicas: r.directory.GetReplicas()}
+	layout := r.directory.GetLayout()
 	isInAskedGroup := func(node topology.NodeID) bool {
 		return slices.ContainsFunc(asked, func(link *linkpool.Link) bool {
 			return link.HasOwner() && layout.Group(link.Node) == layout.Group(node)
@@ -72,7 +72,7 @@ func (r *Resolver) addRandomLinks(links []*linkpool.Link, count int) []*linkpool
 }
 
 func (r *Resolver) addLinksFrom(links []*linkpool.Link, count int, nodeIDs []topology.NodeID, seeds []string) []*linkpool.Link {
-	layout := topology.Layout{Replicas: r.directory.GetReplicas()}
+	layout := r.directory.GetLayout()
 	for _, index := range r.random.Perm(len(nodeIDs) + len(seeds)) {
 		switch {
 		case len(links) == count:

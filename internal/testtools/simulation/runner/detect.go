@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-const randomTests = "^(TestRandomSchedules|TestRestoresWithDamageAndStrayCopies|TestSchedulesWithPrechecksAndForgers|TestSchedulesWithSlowCopies)$"
+const randomTests = "^(TestRandomSchedules|TestRestoresWithDamageAndStrayCopies|TestSchedulesWithPrechecksAndForgers|TestSchedulesWithSlowCopies|TestSchedulesWithGrowth)$"
 
 var (
 	failedTestPattern = regexp.MustCompile(`^--- FAIL: (\w+)`)

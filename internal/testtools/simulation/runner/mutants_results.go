@@ -23,7 +23,7 @@ func init() {
 		mutant{"result: a group size taken from the configuration", []edit{
 			{"protocol/collector/directory/groupsize.go", "return int(s.confirmed.Load())", "return cmp.Or(s.configured, int(s.confirmed.Load()))"},
 			{"protocol/collector/directory/groupsize.go", "case replicas != cmp.Or(s.configured, replicas):", "case false:"},
-			{"protocol/collector/count.go", "vote.Replicas != layout.Replicas || ", ""},
+			{"protocol/collector/count.go", "vote.Replicas != layout.CountInitialOwners() || ", ""},
 		}},
 		mutant{"result: a reported group size that outranks the certified one", []edit{
 			{"protocol/collector/directory/groupsize.go", "s.isCertified = true", "s.isCertified = false"},

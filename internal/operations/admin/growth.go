@@ -1,0 +1,139 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+// Growth describes a mesh whose groups have six owners.
+type Growth struct {
+	Replicas int `json:"replicas"`
+	// Nodes are the added owners.
+	Nodes    []Node   `json:"nodes"`
+	Warnings []string `json:"warnings,omitempty"`
+}
+
+// GrowGroups extends every group from five owners to six. The address book has the step that it has reached, so a
+// later call continues an interrupted one. It signs each step only once every node has completed the previous one.
+func (a *Admin) GrowGroups(ctx context.Context, hosts []meshdirectory.Host) (*Growth, error) {
+	if replicas := a.mesh.Genesis.Replicas; replicas != topology.GrowableReplicas {
+		return nil, fmt.Errorf("the mesh was created with groups of %d, and only groups of %d can grow", replicas, topology.GrowableReplicas)
+	}
+	statuses, err := a.fetchStatusesForChange(ctx)
+	if err != nil {
+		return nil, err
+	}
+	book := &a.mesh.AddressBook
+	if book.Growth == topology.GrowthNone {
+		err = a.mesh.BeginGrowth(hosts)
+	} else if book.Growth.IsUnfinished() {
+		err = a.mesh.CheckGrowthHosts(hosts)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for {
+		a.useOwnAddressBook()
+		if _, err := a.commitAddressBook(ctx, statuses); err != nil {
+			return nil, err
+		}
+		a.ReportProgress("Step %d of %d: %s", book.Growth, topology.GrowthComplete, a.describeGrowthStep())
+		if err := a.waitForGrowthStep(ctx); err != nil {
+			return nil, fmt.Errorf("the growth has stopped at step %d of %d, which is safe; run this command again to continue: %w", book.Growth, topology.GrowthComplete, err)
+		}
+		if book.Growth == topology.GrowthComplete {
+			return a.describeGrowth(), nil
+		}
+		if book.Growth >= topology.GrowthCounted {
+			if err := a.certifyGrowth(); err != nil {
+				return nil, err
+			}
+		}
+		if statuses, err = a.fetchStatusesForGrowth(ctx); err != nil {
+			return nil, err
+		}
+		if err := a.mesh.AdvanceGrowth(); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// fetchStatusesForGrowth also asks the added owners, which count in the quorum of the next step.
+func (a *Admin) fetchStatusesForGrowth(ctx context.Context) ([]statusReply, error) {
+	return a.waitForQuorum(ctx, func(ctx context.Context) ([]statusReply, error) {
+		return a.fetchStatuses(ctx, topology.GrownLayout.ListOwners(topology.RegistryGroup)), nil
+	})
+}
+
+func (a *Admin) describeGrowthStep() string {
+	switch step := a.mesh.AddressBook.Growth; step {
+	case topology.GrowthListed:
+		added := a.mesh.ListAddedOwners()
+		text := fmt.Sprintf("copy these directories under %s to their hosts, and start them:", config.GetNodesDirectory(a.mesh.Directory))
+		for _, node := range a.describeNodes(added) {
+			text += fmt.Sprintf("\n  %s\t%s\t%s", node.ID, node.API, node.Site)
+		}
+		for _, warning := range slices.Concat(a.listSigningWarnings(added), a.listAnchorWarnings(added[0])) {
+			text += "\nwarning: " + warning
+		}
+		return text
+	case topology.GrowthCounted:
+		return "a quorum is four of six owners, and the added ones copy their groups' records"
+	case topology.GrowthComplete:
+		return "recoveries rely on six owners"
+	default:
+		return fmt.Sprintf("owner %d of each group recovers from the others", step-topology.GrowthCounted)
+	}
+}
+
+// waitForGrowthStep waits until every owner is ready with the admin directory's book. An added owner that counts in no quorum need only run.
+func (a *Admin) waitForGrowthStep(ctx context.Context) error {
+	book := &a.mesh.AddressBook
+	if book.Growth == topology.GrowthListed {
+		if err := a.waitForNodes(ctx, a.mesh.ListAddedOwners(), func(*qcmeshv1.GetStatusResponse) error { return nil }); err != nil {
+			return fmt.Errorf("every added owner must run: %w", err)
+		}
+	}
+	return a.waitForNodes(ctx, a.listNodes(), func(status *qcmeshv1.GetStatusResponse) error {
+		if status.AddressBookVersion != book.Version {
+			return fmt.Errorf("it has address book version %d, expected %d", status.AddressBookVersion, book.Version)
+		}
+		return checkReady(status)
+	})
+}
+
+// certifyGrowth must follow the step at which every node counts six owners, because a renewed certificate is in no receipt of five.
+func (a *Admin) certifyGrowth() error {
+	directories, err := a.mesh.ListOutdatedCertificates()
+	if err != nil || len(directories) == 0 || a.mesh.CA.IsExternal() {
+		return err
+	}
+	_, err = a.RenewIdentities(directories, ca.DefaultValidity)
+	return err
+}
+
+func (a *Admin) describeGrowth() *Growth {
+	result := &Growth{Replicas: a.layout.Replicas, Nodes: a.describeNodes(a.mesh.ListAddedOwners()), Warnings: a.mesh.ListPlacementWarnings()}
+	const purpose = "until then, three stolen node keys can sign a receipt"
+	if a.mesh.CA.IsExternal() {
+		result.Warnings = append(result.Warnings, "renew the nodes' certificates with `qcmesh identity request` and `install`, so that they state six owners; "+purpose)
+	} else if !a.mesh.HasLoopbackAnchors() {
+		result.Warnings = append(result.Warnings, "copy each node's renewed cert.pem to its host, which needs no restart; "+purpose)
+	}
+	return result
+}
+
+// checkGrowthFinished precedes a change that needs one group size.
+func (a *Admin) checkGrowthFinished() error {
+	if a.mesh.AddressBook.Growth.IsUnfinished() {
+		return errors.New("the groups are growing to six owners; first complete `qcmesh topology grow`")
+	}
+	return nil
+}

@@ -1,0 +1,140 @@
+package operations
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
+	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+const addedOwner topology.NodeID = 5_000_000
+
+func readNotes(mesh *meshtest.Mesh) string {
+	var status admin.Status
+	mesh.RunCommand(exitSuccess, "status", "--json").DecodeJSON(&status)
+	return fmt.Sprint(status.Notes)
+}
+
+func countAcceptances(t *testing.T, mesh *meshtest.Mesh, id topology.NodeID) (count uint64) {
+	verifier, _ := mesh.OpenClient()
+	status, err := verifier.Service(mesh.LoadNode(id).Listen.API).GetStatus(meshtest.NewContext(t), new(qcmeshv1.GetStatusRequest))
+	require.NoError(t, err)
+	for _, reason := range status.Usage.ReasonCounts {
+		if reason.Verdict == qcmeshv1.Verdict_VERDICT_ACCEPT {
+			count += reason.VoteCount
+		}
+	}
+	return count
+}
+
+func TestGrowthUnderLoadKeepsEveryPromise(t *testing.T) {
+	t.Parallel()
+	mesh, historyPath := meshtest.StartGrowableMesh(t, 2, 2), filepath.Join(t.TempDir(), "history")
+	mesh.RunCommand(exitSuccess, "status").RequireText("tolerate no silent rollback", "qcmesh topology grow")
+	var output bytes.Buffer
+	load := exec.CommandContext(t.Context(), mesh.Executable, "--directory", mesh.Directory, "load", "--yes", "--rate=100", "--duration=5m",
+		"--committees=4", "--signers=44", "--clients=3", "--history", historyPath)
+	load.Stdout, load.Stderr = &output, &output
+	require.NoError(t, load.Start())
+	waitForVotes := func(id topology.NodeID) {
+		earlierCount := countAcceptances(t, mesh, id)
+		meshtest.WaitUntil(t, func() error {
+			if count := countAcceptances(t, mesh, id) - earlierCount; count < 20 {
+				return fmt.Errorf("%s has cast %d further votes, expected 20", id, count)
+			}
+			return nil
+		})
+	}
+	waitForVotes(0)
+
+	rollBack := mesh.BackUpDisks(1)
+	mesh.BeginGrowth()
+	mesh.RunCommand(exitSuccess, "status").RequireText("step 1 of 9")
+	mesh.RunCommand(exitError, "topology", "add", "--nodes=5").RequireText("topology grow")
+	mesh.FinishGrowth()
+	require.Equal(t, "notes", readNotes(mesh), "[]")
+	// The clients were started with five owners, and one owner returns to a disk from that time.
+	waitForVotes(addedOwner)
+	rollBack()
+	require.NoError(t, mesh.WaitUntilReady(meshtest.NewContext(t), 1))
+	mesh.KillNodes(0, 2)
+	waitForVotes(addedOwner)
+	mesh.StartNodes(0, 2)
+
+	require.NoError(t, load.Process.Signal(os.Interrupt))
+	if err := load.Wait(); err != nil {
+		t.Fatalf("qcmesh load failed with %v:\n%s", err, &output)
+	}
+	meshtest.RunCommand(t, exitSuccess, "check", historyPath)
+}
+
+func TestGrownMeshServesEveryCommand(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartGrowableMesh(t, 1, 7)
+	committee, directory := mesh.RegisterCommittee("eur"), t.TempDir()
+	oldAdmin, auditor := filepath.Join(directory, "old"), filepath.Join(directory, "auditor")
+	require.NoError(t, os.CopyFS(meshdirectory.GetAdminDirectory(oldAdmin), os.DirFS(meshdirectory.GetAdminDirectory(mesh.Directory))))
+	mesh.RunCommand(exitSuccess, "identity", "issue", "auditor/risk", "--output", meshdirectory.GetClientDirectory(auditor))
+	signed, receipts := writeCertificate(t, meshtest.SignFirst(committee, 0)), []string{filepath.Join(directory, "five.json"), filepath.Join(directory, "six.json")}
+	mesh.RunCommand(exitSuccess, "verify", signed, "--receipt", receipts[0])
+
+	mesh.BeginGrowth()
+	mesh.RunCommand(exitError, "topology", "grow", "--hosts", meshtest.WriteFile(t, "hosts", "127.0.0.9\n")).RequireText("already on host")
+	mesh.RunCommand(exitSuccess, "topology", "replace", addedOwner.String())
+	mesh.FinishGrowth()
+	mesh.RunCommand(exitSuccess, "topology", "grow").RequireText(addedOwner.String())
+	for _, id := range mesh.ListOwners(0) {
+		layout, err := credentials.GetLayout(mesh.LoadNode(id).Credentials.GetLeaf())
+		require.NoError(t, err)
+		require.Equal(t, "certified layout of "+id.String(), layout, topology.GrownLayout)
+	}
+
+	mesh.KillNodes(0, 1)
+	mesh.RunCommand(exitSuccess, "verify", signed, "--receipt", receipts[1])
+	mesh.StartNodes(0, 1)
+	export := filepath.Join(directory, "registry.jsonl")
+	meshtest.RunCommand(t, exitSuccess, "--directory", auditor, "registry", "export", "--output", export)
+	meshtest.RunCommand(t, exitSuccess, "receipt", "verify", receipts[0], receipts[1], "--registry", export, "--ca", filepath.Join(mesh.Directory, "client", "ca.pem")).
+		RequireText("3 of 5 owners", "4 of 6 owners", addedOwner.String())
+	meshtest.RunCommand(t, exitSuccess, "--directory", auditor, "status").RequireText("6/6")
+	backup := filepath.Join(directory, "backup")
+	meshtest.RunCommand(t, exitSuccess, "--directory", auditor, "backup", "create", backup)
+	meshtest.RunCommand(t, exitSuccess, "rehearse", backup, "--output", filepath.Join(directory, "rehearsal")).RequireText("groups of 6")
+	meshtest.RunCommand(t, exitError, "--directory", oldAdmin, "topology", "activate").RequireText("--adopt " + addedOwner.String())
+
+	mesh.RunCommand(exitSuccess, "identity", "revoke", addedOwner.String(), "--force")
+	mesh.KillNodes(addedOwner)
+	mesh.RunCommand(exitSuccess, "topology", "replace", addedOwner.String())
+	mesh.StartNodes(addedOwner)
+	mesh.RunCommand(exitSuccess, "topology", "add", "--nodes=6").RequireText("node-9", "node-5000001")
+	mesh.StartNodes(mesh.ListOwners(1)...)
+	mesh.RunCommand(exitSuccess, "topology", "activate")
+	usd := mesh.RegisterCommittee("usd")
+	mesh.RequireReason(meshtest.SignFirst(usd, mesh.FindRound(usd, 1)), certificate.ReasonQuorumMet)
+	mesh.RunCommand(exitSuccess, "restore", "--all", "--confirm-stopped", addedOwner.String())
+	mesh.RequireReason(meshtest.SignFirst(committee, 2), certificate.ReasonSealed)
+}
+
+func TestRotationFromBeforeTheGrowthKeepsSixOwners(t *testing.T) {
+	t.Parallel()
+	mesh, oldAdmin := meshtest.StartGrowableMesh(t, 1, 1), t.TempDir()
+	require.NoError(t, os.CopyFS(meshdirectory.GetAdminDirectory(oldAdmin), os.DirFS(meshdirectory.GetAdminDirectory(mesh.Directory))))
+	mesh.BeginGrowth()
+	mesh.FinishGrowth()
+	rotate := []string{"--directory", oldAdmin, "authority", "rotate", "--recovery-key", filepath.Join(mesh.Directory, "recovery-key.pem"), "--discard-address-book", "--yes"}
+	meshtest.RunCommand(t, exitError, rotate...).RequireText(addedOwner.String(), "--adopt")
+	meshtest.RunCommand(t, exitSuccess, append(rotate, "--adopt", addedOwner.String())...)
+	meshtest.RunCommand(t, exitSuccess, "--directory", oldAdmin, "status").RequireText("6/6", "step 2 of 9")
+	meshtest.RunCommand(t, exitSuccess, "--directory", oldAdmin, "topology", "grow")
+}
