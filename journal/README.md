@@ -141,6 +141,7 @@ Bugs:
 Decisions:
 
 - [A web console](decisions/console.md)
+- [Growth from five owners to six](decisions/growth-to-six-owners.md)
 - [Backups, rehearsals and successor epochs](decisions/backups-and-rehearsals.md)
 - [Explaining a certificate, and diagnosing an outage](decisions/explain-and-outage-diagnosis.md)
 - [Root, fresh volumes, HAProxy and `load` on a mesh in use](decisions/ordinary-mistakes.md)

@@ -15,7 +15,7 @@ func TestGrowthRunsAgainAfterAKillAtEachStep(t *testing.T) {
 	committee := mesh.RegisterCommittee("eur")
 	step, operationIndex, round := topology.GrowthNone, 0, uint64(0)
 	for runUntilFileOperation(t, operationIndex, "--directory", mesh.Directory, "topology", "grow") {
-		operationIndex++
+		operationIndex += 2 // A file takes two operations.
 		if next := mesh.LoadAddressBook().Growth; next != step {
 			if step == topology.GrowthNone {
 				require.NoError(t, mesh.Start(addedOwner))

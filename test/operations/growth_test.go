@@ -6,7 +6,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -38,15 +41,38 @@ func countAcceptances(t *testing.T, mesh *meshtest.Mesh, id topology.NodeID) (co
 	return count
 }
 
+// startCheckedLoad repeats a load until the returned function runs. That waits for the last one, and checks each recorded history.
+func startCheckedLoad(t *testing.T, mesh *meshtest.Mesh) (stop func()) {
+	var isStopped atomic.Bool
+	var runs errgroup.Group
+	var historyPaths []string
+	directory := t.TempDir()
+	runs.Go(func() error {
+		for !isStopped.Load() {
+			path := filepath.Join(directory, fmt.Sprint("history-", len(historyPaths)))
+			historyPaths = append(historyPaths, path)
+			output, err := exec.CommandContext(t.Context(), mesh.Executable, "--directory", mesh.Directory, "load", "--yes", "--rate=100", "--duration=15s",
+				"--committees=4", "--signers=44", "--clients=3", "--history", path).CombinedOutput()
+			if err != nil {
+				return fmt.Errorf("qcmesh load: %w:\n%s", err, output)
+			}
+		}
+		return nil
+	})
+	return func() {
+		isStopped.Store(true)
+		require.NoError(t, runs.Wait())
+		for _, path := range historyPaths {
+			meshtest.RunCommand(t, exitSuccess, "check", path)
+		}
+	}
+}
+
 func TestGrowthUnderLoadKeepsEveryPromise(t *testing.T) {
 	t.Parallel()
-	mesh, historyPath := meshtest.StartGrowableMesh(t, 2, 2), filepath.Join(t.TempDir(), "history")
+	mesh := meshtest.StartGrowableMesh(t, 2, 2)
 	mesh.RunCommand(exitSuccess, "status").RequireText("tolerate no silent rollback", "qcmesh topology grow")
-	var output bytes.Buffer
-	load := exec.CommandContext(t.Context(), mesh.Executable, "--directory", mesh.Directory, "load", "--yes", "--rate=100", "--duration=5m",
-		"--committees=4", "--signers=44", "--clients=3", "--history", historyPath)
-	load.Stdout, load.Stderr = &output, &output
-	require.NoError(t, load.Start())
+	stopLoad := startCheckedLoad(t, mesh)
 	waitForVotes := func(id topology.NodeID) {
 		earlierCount := countAcceptances(t, mesh, id)
 		meshtest.WaitUntil(t, func() error {
@@ -71,12 +97,7 @@ func TestGrowthUnderLoadKeepsEveryPromise(t *testing.T) {
 	mesh.KillNodes(0, 2)
 	waitForVotes(addedOwner)
 	mesh.StartNodes(0, 2)
-
-	require.NoError(t, load.Process.Signal(os.Interrupt))
-	if err := load.Wait(); err != nil {
-		t.Fatalf("qcmesh load failed with %v:\n%s", err, &output)
-	}
-	meshtest.RunCommand(t, exitSuccess, "check", historyPath)
+	stopLoad()
 }
 
 func TestGrownMeshServesEveryCommand(t *testing.T) {
