@@ -1,7 +1,6 @@
 package operations
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 	"os/exec"

@@ -97,10 +97,7 @@ func TestThreeOwnersThatReturnToFiveDuringTheGrowthHold(t *testing.T) {
 		s.acceptAt(s.nodes[0], s.nodes[3], s.nodes[4], s.nodes[5])
 		s.isolateNodes(reverted...)
 		for index, n := range reverted {
-			n.crash()
-			latest := n.current.image
 			n.restartFrom(images[index])
-			defer n.restartFrom(latest)
 		}
 		s.runFor(5 * time.Second)
 		for _, n := range reverted {
@@ -109,6 +106,8 @@ func TestThreeOwnersThatReturnToFiveDuringTheGrowthHold(t *testing.T) {
 			}
 		}
 		s.expectVerdict(reverted[0].getProcess().submit(certificateY), certificate.VerdictHold)
+		s.network.removeFilters()
+		s.restoreIfAsked(s.nodes)
 	})
 }
 

@@ -6,7 +6,7 @@ func init() {
 			{"protocol/revocation.go", "case keys.IsRevoked(key.Generation):", "case false:"},
 		}},
 		mutant{"messages from an unlisted key", []edit{
-			{"protocol/verifier.go", "if v.isUnlisted(from) {", "if false {"},
+			{"protocol/verifier.go", "if v.isUnlisted(from) ||", "if"},
 		}},
 		mutant{"a revoked node that keeps running", []edit{
 			{"protocol/revocation.go", "!keys.IsRevoked(v.key.Generation)", "true"},
