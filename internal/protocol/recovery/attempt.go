@@ -103,6 +103,7 @@ func (r *Recovery) restartRecovery() {
 func (r *Recovery) startAttempt() {
 	h, s, a := r.host, &r.state, &r.run
 	if highest := r.getHighestIncarnation(); a.incarnation == 0 || highest > a.incarnation {
+		r.earlyProgress.recordStop(h, s.Progress.Incarnation, h.Store.GetEnd())
 		a.incarnation = highest.Next(h.Random.Uint32())
 		s.Reserved[h.Slot], s.Started = a.incarnation, appendStarted(s.Started, a.incarnation)
 		r.records.SaveIncarnation(a.incarnation)
@@ -200,7 +201,7 @@ func (r *Recovery) sendRecoveryRequests() {
 	r.queryWitnesses()
 	r.forwardReports(r.getResumedPeers() | r.selectAnswered(func(slot int) bool {
 		reply := a.reservations[slot]
-		return !reply.Trust.IsKnownStale() && r.witness.hasLostReport(slot, reply.Incarnation, reply.Base)
+		return !reply.Trust.IsKnownStale() && r.witness.hasLostReport(slot, reply.Incarnation, reply.DiskHistory)
 	}))
 	// Ask every owner each time: one that was recovering may be active or vouched for by now.
 	h.Broadcast(h.Group, bitset.Only(h.Slot), &wire.Reserve{ID: a.id, Incarnation: a.incarnation})
@@ -226,10 +227,7 @@ func (r *Recovery) releaseAnchor() bool {
 func (r *Recovery) activate() {
 	h, s, a := r.host, &r.state, &r.run
 	peers := r.getCopied()
-	r.base = wire.Progress{Incarnation: a.incarnation}
-	if a.restoreID == 0 && r.getTrust() == quorum.Trusted {
-		r.base = s.Progress
-	}
+	r.base = r.getReportBase(a.restoreID != 0 || r.getTrust() != quorum.Trusted)
 	r.recoverAcceptor()
 	r.log.ConfirmLog()
 	r.records.FinishRecovery()

@@ -53,7 +53,8 @@ func (s *state) Code(c *codec.Coder) {
 
 // Disk is the result of JudgeDisk.
 type Disk struct {
-	state state
+	state         state
+	earlyProgress earlyProgress
 	// disruptionMarker is the machine's after the store was opened.
 	disruptionMarker uint64
 	// isVouched means that the process's MemoryAnchor vouches for the disk.
@@ -89,6 +90,9 @@ func JudgeDisk(h *host.Host, memory MemoryAnchor) *Disk {
 		s.NeedsStatement = true
 	}
 	disk.isVouched = anchor.State == host.AnchorMatched && disk.disruptionMarker == memory.disruptionMarker && memory.matchesDisk(s, getOpenedEnd(h))
+	// Only a recovering disk gets this write, and its state already has the end of the last active incarnation.
+	h.Load(earlyProgressKey, &disk.earlyProgress)
+	disk.earlyProgress.recordStop(h, s.Progress.Incarnation, getOpenedEnd(h))
 	h.PutUnreported(stateKey, 0, s)
 	return disk
 }

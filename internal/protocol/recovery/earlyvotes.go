@@ -1,17 +1,22 @@
 package recovery
 
-import "github.com/wilhaven/qcmesh/internal/model/quorum"
+import (
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+)
 
 // earlyVotes lets a recovery whose only long step is the copy of records vote before that ends.
 //
 // For one key, such a node has done all that a recovery does, once enough fenced peers have sent that key or lack it.
-// It stays recovering in every other respect: its disk keeps its trust, it sends no report, and it has no vote in the registry log.
-// Nothing of this is stored. docs/recovery.md has the safety argument.
+// It stays recovering in every other respect: its disk keeps its trust, and it has no vote in the registry log.
+// What it has read is not stored. docs/recovery.md has the safety argument.
 type earlyVotes struct {
 	// incarnation is the one that may vote, or 0.
 	incarnation quorum.Incarnation
 	// logSize is the size of the registry log that the peer set has confirmed.
 	logSize uint64
+	// previous is the earlyProgress that incarnation has replaced.
+	previous wire.Progress
 }
 
 // hasBegunEarlyVotes reports whether the recovery's incarnation may have voted.
@@ -25,7 +30,8 @@ func (r *Recovery) beginEarlyVotes() {
 	if r.hasBegunEarlyVotes() || !h.IsDue(a.earlyVoteTime) || r.isRestoring() || !r.CanVoteAfterReading(a.fenced) || !r.releaseAnchor() {
 		return
 	}
-	a.early = earlyVotes{incarnation: a.incarnation, logSize: h.Registry.Size()}
+	a.early = earlyVotes{incarnation: a.incarnation, logSize: h.Registry.Size(), previous: r.earlyProgress.Progress}
+	r.earlyProgress.recordStart(h, a.incarnation)
 	r.records.BeginEarlyVotes()
 	h.Logger.Info("voting while the copy of records continues", "incarnation", uint64(a.incarnation))
 }
@@ -46,8 +52,9 @@ func (r *Recovery) IsVotingEarly() bool {
 		return false
 	}
 	// A later attempt may have joined a successor's fence, which a vote would name as its own incarnation.
-	// A report of this incarnation shows that the process was resumed from before the end of its recovery.
-	return r.getHighestIncarnation() <= a.incarnation && r.witness.getLatestReport(h.Slot).Incarnation < a.incarnation
+	// A report that the process does not remember shows that it was resumed.
+	reported := wire.Progress{Incarnation: a.incarnation, Position: r.reporter.reportedEnd}
+	return r.getHighestIncarnation() <= a.incarnation && !reported.IsBefore(r.witness.getLatestReport(h.Slot))
 }
 
 // CanVoteAfterReading reports whether the recovery could end now if the store had only one key, which the peers in read

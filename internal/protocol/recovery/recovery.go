@@ -3,7 +3,7 @@
 //   - Recover at every start: reserve and fence a new incarnation, and have enough trusted peers copied
 //     (attempt.go, reserve.go, peerset.go, loss.go, proofpages.go, acceptor.go, restore.go), and let the node vote during a long copy (earlyvotes.go).
 //   - Decide whether the disk is trusted: by its anchor (disk.go, memoryanchor.go, upgrade.go), by statements and fences (trust.go,
-//     firststart.go), by witnesses' reports (witness.go, witnessquery.go), and after a pause (disruption.go).
+//     firststart.go), by witnesses' reports (witness.go, witnessquery.go, earlyreports.go), and after a pause (disruption.go).
 //   - Stop a process that is not its node's current one (fenced.go, stray.go, adoption.go).
 //
 // It is the only writer of Host.Active, Host.Vector and Host.RestoreID, apart from a failure of the host.
@@ -78,7 +78,8 @@ type Recovery struct {
 	// isAnchorReleased and isReleasingAnchor describe the call of Machine.ReleaseAnchor.
 	isAnchorReleased, isReleasingAnchor bool
 	// base is the wire.OwnerState.Base of the active node.
-	base wire.Progress
+	base          wire.Progress
+	earlyProgress earlyProgress
 
 	run          run
 	reporter     reporter
@@ -90,7 +91,7 @@ type Recovery struct {
 
 // New returns the Recovery of disk, which does nothing until Start.
 func New(h *host.Host, log *registrylog.Log, disk *Disk) *Recovery {
-	r := &Recovery{host: h, log: log, state: disk.state, isVouched: disk.isVouched}
+	r := &Recovery{host: h, log: log, state: disk.state, earlyProgress: disk.earlyProgress, isVouched: disk.isVouched}
 	r.resume.disruptionMarker = disk.disruptionMarker
 	r.witness.received = make(map[topology.NodeID]wire.Progress)
 	h.Vector, h.RestoreID = &r.state.Fenced, &r.state.RestoreID

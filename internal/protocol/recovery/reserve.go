@@ -25,10 +25,10 @@ func (r *Recovery) handleReserve(from host.Peer, slot int, m *wire.Reserve) {
 }
 
 func (r *Recovery) buildOwnerState() wire.OwnerState {
-	owner := wire.OwnerState{Incarnation: r.run.incarnation, Trust: r.getTrust(), Base: r.state.Progress, Started: r.state.Started}
+	owner := wire.OwnerState{Incarnation: r.run.incarnation, Active: r.host.Active, Trust: r.getTrust(), DiskHistory: r.getHistory()}
 	owner.HasAcceptedValue = r.hasAcceptedValue(r.host.Slot)
-	if r.host.Active {
-		owner.Active, owner.Base, owner.ReportedEnd = true, r.base, r.reporter.reportedEnd
+	if r.host.Active || r.hasBegunEarlyVotes() {
+		owner.ReportedEnd = r.reporter.reportedEnd
 	}
 	return owner
 }

@@ -79,7 +79,7 @@ func (r *Recovery) judgeOwner(slot int) quorum.Trust {
 	switch {
 	case !owner.Active && isForeignFence(r.state.Fenced[slot], owner.Base, owner.Started):
 		return quorum.Replaced
-	case !r.witness.hasLostReport(slot, owner.Incarnation, owner.Base):
+	case !r.witness.hasLostReport(slot, owner.Incarnation, owner.DiskHistory):
 		return owner.Trust
 	case owner.Trust == quorum.New || owner.Trust == quorum.Replaced:
 		return quorum.Replaced
@@ -141,12 +141,14 @@ func (r *Recovery) checkLastIncarnation() {
 // checkReports marks the disk if a report shows that it lacks writes, or that it lacked them while it was trusted.
 func (r *Recovery) checkReports() {
 	h, s := r.host, &r.state
-	switch latest := r.witness.getLatestReport(h.Slot); {
+	switch {
 	case s.KnownStale:
-	case s.Recovering && s.Progress.IsBefore(latest):
-		s.IsReplaced = r.isDiskNew()
-		r.markStale("it is behind a report", "report", latest)
-	case h.Active && r.witness.hasLostReport(h.Slot, r.run.incarnation, r.base):
+	case s.Recovering:
+		if report, isUnknown := r.findUnknownReport(); isUnknown {
+			s.IsReplaced = r.isDiskNew()
+			r.markStale("it is behind a report", "report", report)
+		}
+	case h.Active && r.witness.hasLostReport(h.Slot, r.run.incarnation, r.getHistory()):
 		r.markStale("a late report shows that it was behind at its last recovery", "start", r.base)
 	}
 }

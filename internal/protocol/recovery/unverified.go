@@ -24,8 +24,9 @@ func (r *Recovery) AnswerUnverified(from host.Peer, message wire.Message) {
 			h.Send(from, &wire.WitnessQuery{Active: true})
 		}
 	case *wire.WitnessReply:
+		history := r.getHistory()
 		isAhead := func(observation wire.Observation) bool {
-			return observation.Node == h.ID && r.state.Progress.IsBefore(observation.Progress)
+			return observation.Node == h.ID && history.Lacks(observation.Progress)
 		}
 		if r.mayBeUnlistedWitness(from) && slices.ContainsFunc(m.Observations, isAhead) {
 			r.run.unlistedWitness = new(from.Node)

@@ -55,13 +55,18 @@ func (r *Recovery) sendReports() {
 	r.sendResumeQueries()
 	witnessGroup, hasWitnesses := r.getWitnessGroup()
 	hasChanged := h.GetProgressEnd() != reporter.reportedEnd || witnessGroup != reporter.witnessGroup
-	if !h.Active || r.isAwaitingWitnesses() || !hasChanged && !h.IsDue(reporter.nextRepeat) {
+	// A report tells `registry apply` that a group has ended its first start, so a new disk sends none.
+	isEarly := r.IsVotingEarly() && (!r.isDiskNew() || r.state.KnownStale)
+	if !h.Active && !isEarly || r.isAwaitingWitnesses() || !hasChanged && !h.IsDue(reporter.nextRepeat) {
 		return
 	}
 	reporter.reportedEnd, reporter.nextRepeat = h.GetProgressEnd(), h.Now.Add(repeatInterval)
 	reporter.witnessGroup = witnessGroup
 	reporter.reportCount++
 	report := &wire.Report{Incarnation: h.Vector[h.Slot], End: wire.Cursor{Boot: r.records.GetBoot(), Position: reporter.reportedEnd}, Base: r.base}
+	if isEarly {
+		report.Incarnation, report.Base, report.IsEarly = r.run.incarnation, r.getReportBase(r.state.KnownStale), true
+	}
 	// Each changed report goes to a majority of the witnesses, so that it outlasts a lost
 	// site. In a mesh of one group, which has no witnesses, it goes to every peer.
 	replicas, peerCount, witnessCount := h.Layout.Replicas, 1, 1
@@ -99,8 +104,8 @@ func (r *Recovery) handleReport(from host.Peer, m *wire.Report) {
 	slot := h.Layout.Slot(from.Node)
 	r.witness.addKnownReport(slot, progress)
 	switch {
-	case !h.Active:
-		// This node's vector comes from a disk that no recovery has checked.
+	case !h.Active || m.IsEarly:
+		// A recovering node's vector comes from a disk that no recovery has checked, and its log is no source yet.
 	case m.Incarnation < h.Vector[slot]:
 		h.Send(from, &wire.Superseded{Vector: *h.Vector})
 	default:

@@ -38,9 +38,9 @@ func (w *witnessState) getLatestReport(slot int) wire.Progress {
 	return wire.Progress{}
 }
 
-// hasLostReport reports whether an earlier incarnation of the owner at slot got further than base.
-func (w *witnessState) hasLostReport(slot int, incarnation quorum.Incarnation, base wire.Progress) bool {
-	return slices.ContainsFunc(w.known[slot], func(report wire.Progress) bool { return report.IsLostBy(incarnation, base) })
+// hasLostReport reports whether an earlier incarnation of the owner at slot got further than history.
+func (w *witnessState) hasLostReport(slot int, incarnation quorum.Incarnation, history wire.DiskHistory) bool {
+	return slices.ContainsFunc(w.known[slot], func(report wire.Progress) bool { return report.Incarnation < incarnation && history.Lacks(report) })
 }
 
 // ListObservations returns the highest report that each node has sent to this process, in the order of the nodes.

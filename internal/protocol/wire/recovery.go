@@ -2,6 +2,7 @@ package wire
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
@@ -72,18 +73,30 @@ func (s *GroupState) Code(c *codec.Coder) {
 	codec.Uint(c, &s.RestoreID)
 }
 
+// DiskHistory says which of its node's reports a disk had covered when an incarnation began on it.
+type DiskHistory struct {
+	// Base is the last active incarnation and its end. An active owner includes EarlyEnd in it or, if its disk was not
+	// trusted, gives position 0 of its own incarnation.
+	Base Progress
+	// Started has the incarnations that a recovering owner's disk has chosen since Base.
+	Started []quorum.Incarnation
+	// EarlyEnd is the end of the last earlier incarnation that voted during its recovery.
+	EarlyEnd Progress
+}
+
+// Lacks reports whether the disk had not reached report.
+func (h *DiskHistory) Lacks(report Progress) bool {
+	return h.Base.IsBefore(report) && (h.EarlyEnd.IsBefore(report) || !slices.Contains(h.Started, report.Incarnation))
+}
+
 // OwnerState is what an owner tells a recovering peer about itself.
 type OwnerState struct {
 	Incarnation quorum.Incarnation
 	// Active does not follow from the GroupState, because a recovering node learns its own fence from its peers.
 	Active bool
 	Trust  quorum.Trust
-	// Base is the progress of the disk from which Incarnation has started. If that disk was not
-	// trusted, an active owner gives position 0 of Incarnation instead.
-	Base Progress
-	// Started has the incarnations that a recovering owner's disk has chosen since Base.
-	Started []quorum.Incarnation
-	// ReportedEnd is the position in an active owner's last Report.
+	DiskHistory
+	// ReportedEnd is the position in the last Report of an owner that votes.
 	ReportedEnd locator.Position
 	// HasAcceptedValue means that its Paxos register has a value which is not in its registry log.
 	HasAcceptedValue bool
@@ -95,6 +108,7 @@ func (s *OwnerState) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Trust)
 	s.Base.Code(c)
 	codec.Slice(c, &s.Started, (*quorum.Incarnation).Code)
+	s.EarlyEnd.Code(c)
 	codec.Uint(c, &s.ReportedEnd)
 	c.Bool(&s.HasAcceptedValue)
 }
@@ -200,12 +214,14 @@ func (m *FenceReply) Code(c *codec.Coder) {
 	codec.Uint(c, &m.UnixMilli)
 }
 
-// Report tells peers and witnesses how far an active node's log is durable.
+// Report tells peers and witnesses how far a voting node's log is durable.
 type Report struct {
 	Incarnation quorum.Incarnation
 	End         Cursor
-	// Base is as in OwnerState.
+	// Base is as in the DiskHistory of an active owner.
 	Base Progress
+	// IsEarly means that the node still recovers.
+	IsEarly bool
 }
 
 func (*Report) Kind() Kind { return kindReport }
@@ -214,6 +230,7 @@ func (m *Report) Code(c *codec.Coder) {
 	codec.Uint64(c, &m.Incarnation)
 	m.End.Code(c)
 	m.Base.Code(c)
+	c.Bool(&m.IsEarly)
 }
 
 // Superseded tells an active node that a peer has fenced its incarnation.

@@ -1,11 +1,14 @@
 package simulation
 
 import (
+	"errors"
+
 	"slices"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
@@ -24,7 +27,8 @@ func (s markSet) hasMark(key certificate.Key, digest certificate.Digest) bool {
 // checkWrite sees each value that p writes. The first write of a mark is no copy, so it must be
 // an endorsement: the key is not sealed, and the signers without evidence or a revocation reach the threshold.
 func (s markSet) checkWrite(p *process, storageKey storage.Key, value []byte) {
-	if p.verifier == nil {
+	// An obsolete store is discarded, but may still relocate records whose IDs its last entry has given to another epoch.
+	if p.verifier == nil || errors.Is(p.verifier.Err(), host.ErrObsoleteDisk) {
 		return
 	}
 	epoch := p.verifier.FindEpoch(storageKey)
