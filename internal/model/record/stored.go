@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 
-	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
 )
 
 // Stored is the value of a key in a store, and in a copy between stores.
@@ -13,28 +13,9 @@ import (
 // An unverified value has one statement set, which only a client has checked, and its mark. It stands for Record if
 // all of its signatures are valid, and for the empty record otherwise. It may be joined only with the same bytes.
 // Every other use needs Authenticate first. journal/decisions/client-prechecks.md has the safety argument.
-//
-// Its encoding is that of an empty record, followed by Record. Record.Code therefore rejects it.
 type Stored struct {
 	Record       Record
 	IsUnverified bool
-}
-
-// Code implements codec.Value.
-func (s *Stored) Code(c *codec.Coder) {
-	r := &s.Record
-	if c.IsDecoding() {
-		r.Code(c)
-		if s.IsUnverified = c.HasInput() && len(r.Sets)+len(r.Marks)+len(r.VoidMarks) == 0; !s.IsUnverified {
-			return
-		}
-	} else if s.IsUnverified {
-		c.Array([]byte{0, 0})
-	}
-	r.Code(c)
-	if s.IsUnverified && (len(r.Sets) != 1 || len(r.Marks) != 1 || len(r.VoidMarks) != 0 || r.Marks[0].Digest != r.Sets[0].Digest) {
-		c.Fail("an unverified record has %d statement sets, %d marks and %d void marks, expected one set and its mark", len(r.Sets), len(r.Marks), len(r.VoidMarks))
-	}
 }
 
 // Reset empties the value and keeps its capacity.
@@ -50,7 +31,7 @@ func (s *Stored) IsEmpty() bool {
 
 // AdmitsUnverified reports whether set may be joined without a check: the value is empty, or unverified with exactly those bytes.
 func (s *Stored) AdmitsUnverified(set *StatementSet) bool {
-	return s.IsEmpty() || s.IsUnverified && s.Record.Sets[0].Members == set.Members && s.Record.Sets[0].Contains(set)
+	return s.IsEmpty() || s.IsUnverified && s.Record.Sets[0].Members == set.Members && s.Record.Sets[0].FindEqualStatements(set) == set.Members
 }
 
 // Authenticate makes the value the verified record that it stands for, and returns that. It calls
@@ -75,15 +56,15 @@ func (s *Stored) ComputeFingerprint(key *FingerprintKey) uint64 {
 	return computeKeyedHash(key, append(binary.LittleEndian.AppendUint64(input, fingerprint), s.Record.Sets[0].Signatures...))
 }
 
-// Contains reports whether s has each statement of other, with the same signature bytes.
-func (s *StatementSet) Contains(other *StatementSet) bool {
-	if s.Digest != other.Digest || other.Members&^s.Members != 0 {
-		return false
+// FindEqualStatements returns the members that have the same statement in s and other, with the same signature bytes.
+func (s *StatementSet) FindEqualStatements(other *StatementSet) (equal bitset.Set) {
+	if s.Digest != other.Digest {
+		return 0
 	}
-	for index := range other.Members.All() {
-		if !bytes.Equal(s.GetSignature(index), other.GetSignature(index)) {
-			return false
+	for index := range (s.Members & other.Members).All() {
+		if bytes.Equal(s.GetSignature(index), other.GetSignature(index)) {
+			equal |= bitset.Only(index)
 		}
 	}
-	return true
+	return equal
 }
