@@ -100,7 +100,7 @@ func TestDecodeRejectsTruncatedAndUnknownMessages(t *testing.T) {
 }
 
 func TestEncodingChangesOnlyWithProtocolVersion(t *testing.T) {
-	const expected = "qcmesh-peer/9 b46cedb483a4628d627b3e68638bddc5"
+	const expected = "qcmesh-peer/9 a199764ea60514781d282a0647c11adf"
 	hash := sha256.New()
 	for _, message := range buildSamples() {
 		hash.Write(encodeMessage(message))

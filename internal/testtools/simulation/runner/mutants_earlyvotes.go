@@ -19,7 +19,7 @@ func init() {
 		mutant{"early: a merge after a failed copy", []edit{{merge, "!r.IsServingKey(m.Key) || ", "!r.IsVoting() || "}}},
 		mutant{"early: a read after a failed copy", []edit{{merge, "if !r.IsServingKey(m.Key) {", "if !r.IsVoting() {"}}},
 		mutant{"early: a half-filled disk is trusted", []edit{
-			{"protocol/recovery/reserve.go", "\tif r.host.Active {", "\tif r.IsVotingEarly() {\nowner.Trust = quorum.Trusted\n}\nif r.host.Active {"},
+			{"protocol/recovery/reserve.go", "\tif r.host.Active ||", "\tif r.IsVotingEarly() {\nowner.Trust = quorum.Trusted\n}\nif r.host.Active ||"},
 		}},
 		mutant{"early: the keys outlast their incarnation", []edit{
 			{keys, "r.earlyKeys = nil", ""},

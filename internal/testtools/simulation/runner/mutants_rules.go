@@ -43,7 +43,7 @@ func init() {
 		mutant{"rule 4: a statement outlasts a pause", []edit{{disruption, "r.isVouched = false", ""}}},
 		mutant{"rule 4: a statement overrides a stale disk", []edit{{trust, "case s.IsReplaced:", "case r.isVouched:\nreturn quorum.Trusted\ncase s.IsReplaced:"}}},
 		mutant{"rule 4: a statement vouches for a new disk", []edit{{trust, "case !r.isDiskNew():", "default:"}}},
-		mutant{"rule 4: a first start without every owner", []edit{{firstStart, " || r.getReserved() != r.getOtherOwners()", ""}}},
+		mutant{"rule 4: a first start without every owner", []edit{{firstStart, " || r.getReserved() != r.getOtherOwners() {", " {"}}},
 		mutant{"rule 4: a first start despite an epoch", []edit{{firstStart, " || r.hasHistory() ||", " ||"}}},
 		mutant{"rule 4: a first start that asks only the next group", []edit{{firstStart, "{topology.RegistryGroup, witnessGroup}", "{witnessGroup}"}}},
 		mutant{"rule 4: a first start on the answers of stale disks", []edit{{firstStart, "(answers.intact|answers.unused).Count()", "answers.all.Count()"}}},

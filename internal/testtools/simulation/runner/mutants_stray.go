@@ -14,7 +14,7 @@ func init() {
 			{"protocol/recovery/witnessquery.go", "from = getAddressedPeer(from)", ""},
 		}},
 		mutant{"a recovering node that supersedes its peers", []edit{
-			{"protocol/recovery/witness.go", "case !h.Active:", "case false:"},
+			{"protocol/recovery/witness.go", "case !h.Active || m.IsEarly:", "case m.IsEarly:"},
 		}},
 		mutant{"a recovering node that restarts a majority", []edit{
 			{"protocol/recovery/fenced.go", "fenced.Count() < h.Layout.Majority() && ", ""},
