@@ -74,7 +74,7 @@
 //	span          end (8) | last time of its records' periods (8)
 //	row           space (4) | lowest round (8) | highest round (8) | bitmap of the 64 highest rounds (8) |
 //	              entries through this space (8) | earliest time (8) | latest time (8) | latest use (8) | period (16) |
-//	              Bloom filter of the rounds (8)
+//	              outliers: count (8) | highest possible round (8) | Bloom filter (8)
 //
 // The entries of a leaf are a string of bits, least significant first. Their first four fields are differences from the lowest
 // values. The length is twice that of the value, plus 1 if the run omits an earlier record of the key.

@@ -56,10 +56,14 @@ func (m *manifest) findEntry(key Key, mode readMode, buffer *blockBuffer) (resul
 		return entry{}, false, nil
 	}
 	var passed, excluding *groupFilter
-	searchCount := 0
+	searchCount, hasGuessed := 0, false
 	for _, source := range slices.Backward(m.runs) {
 		shared := source.groupFilter.Load()
-		if shared != nil && shared == excluding || !source.coversKey(key) {
+		if shared != nil && shared == excluding {
+			continue
+		}
+		rowIndex, isCovered := source.findCoveringRow(key)
+		if !isCovered {
 			continue
 		}
 		if searchCount++; mode == readCached && searchCount > maxCachedSearchCount {
@@ -74,11 +78,13 @@ func (m *manifest) findEntry(key Key, mode readMode, buffer *blockBuffer) (resul
 			}
 			passed = shared
 		}
-		// Only the first search guesses, because a miss costs more that way than with the filter.
-		if searchCount == 1 {
-			result, found, err = source.guessEntry(key, mode, buffer)
+		// Apart from outliers, only one search guesses, because a miss costs more that way than with the filter.
+		isOutlier := source.spaces[rowIndex].outliers.covers(key.Round)
+		if found = false; isOutlier || !hasGuessed {
+			result, found, err = source.guessEntry(key, rowIndex, mode, buffer)
+			hasGuessed = hasGuessed || !isOutlier
 		}
-		if searchCount > 1 || !found && err == nil {
+		if !found && err == nil {
 			result, found, err = source.findEntry(key, mode, buffer)
 		}
 		if err != nil || found && m.segments.hasRecord(result.position) {

@@ -9,10 +9,10 @@ const (
 	guessedLeafCount = 4
 )
 
-// coversKey reads nothing.
-func (r *run) coversKey(key Key) bool {
-	index := r.spaces.findRow(key.Space)
-	return index < len(r.spaces) && r.spaces[index].space == key.Space && r.spaces[index].coversRound(key.Round)
+// findCoveringRow returns the index of the row that may have key. It reads nothing.
+func (r *run) findCoveringRow(key Key) (index int, found bool) {
+	index = r.spaces.findRow(key.Space)
+	return index, index < len(r.spaces) && r.spaces[index].space == key.Space && r.spaces[index].coversRound(key.Round)
 }
 
 // findFloor returns the index of the last of count ascending keys that is at most key, or else 0.
@@ -56,24 +56,40 @@ func (r *run) findFloorEntry(key Key, mode readMode, buffer *blockBuffer) (resul
 	return result, sectionIndex*sectionEntryCount + leafIndex*leafEntryCount + index, nil
 }
 
-// guessEntry looks for key, which the run must cover, with one read around the rank that evenly spaced rounds would give it.
-// A key that it does not find may still be present.
-func (r *run) guessEntry(key Key, mode readMode, buffer *blockBuffer) (result entry, found bool, err error) {
-	rowIndex, sectionIndex := r.spaces.findRow(key.Space), r.findSection(key)
+// guessRank returns the rank that evenly spaced rounds would give key, and a range around it within its section.
+// The row with rowIndex must cover key. The range is empty if the rounds are too scattered.
+func (r *run) guessRank(key Key, rowIndex, sectionIndex int) (rank int, ranks rankRange) {
+	row := &r.spaces[rowIndex]
 	lowRank, endRank := r.spaces.getRanks(rowIndex)
-	lowRound, highRound := r.spaces[rowIndex].lowest, r.spaces[rowIndex].highest
-	if first := &r.sections[sectionIndex]; first.firstSpace == key.Space {
+	lowRound, highRound := row.lowest, row.highest
+	if row.outliers.covers(key.Round) {
+		rank = max(lowRank, sectionIndex*sectionEntryCount)
+		return rank, rankRange{rank, min(lowRank+int(row.outliers.count), (sectionIndex+1)*sectionEntryCount)}
+	}
+	if row.outliers.count > 0 {
+		lowRank, lowRound = lowRank+int(row.outliers.count), row.outliers.through+1
+	}
+	if first := &r.sections[sectionIndex]; first.firstSpace == key.Space && first.firstRound > lowRound {
 		lowRank, lowRound = sectionIndex*sectionEntryCount, first.firstRound
 	}
 	if next := sectionIndex + 1; next < len(r.sections) && r.sections[next].firstSpace == key.Space {
 		endRank, highRound = next*sectionEntryCount, r.sections[next].firstRound
 	}
 	if r.isLegacy || (highRound-lowRound)/maxGuessedSpacing >= uint64(endRank-lowRank) {
+		return 0, rankRange{}
+	}
+	return lowRank + int((key.Round-lowRound)*uint64(endRank-lowRank)/(highRound-lowRound+1)), rankRange{lowRank, endRank}
+}
+
+// guessEntry looks for key with one read around the result of guessRank. A key that it does not find may still be present.
+func (r *run) guessEntry(key Key, rowIndex int, mode readMode, buffer *blockBuffer) (result entry, found bool, err error) {
+	sectionIndex := r.findSection(key)
+	rank, ranks := r.guessRank(key, rowIndex, sectionIndex)
+	if ranks.first >= ranks.end {
 		return entry{}, false, nil
 	}
-	rank := lowRank + int((key.Round-lowRound)*uint64(endRank-lowRank)/(highRound-lowRound+1))
-	firstLeaf := max(lowRank, rank-(guessedLeafCount-1)*leafEntryCount/2) / leafEntryCount
-	layout, leafCount := r.getLayout(sectionIndex), min(guessedLeafCount, divideRoundingUp(endRank, leafEntryCount)-firstLeaf)
+	firstLeaf := max(ranks.first, rank-(guessedLeafCount-1)*leafEntryCount/2) / leafEntryCount
+	layout, leafCount := r.getLayout(sectionIndex), min(guessedLeafCount, divideRoundingUp(ranks.end, leafEntryCount)-firstLeaf)
 	offset, size := layout.locateLeaves(firstLeaf%sectionLeafCount, leafCount)
 	if err := r.readBytes(mode, buffer[:size], offset); err != nil {
 		return entry{}, false, err

@@ -13,6 +13,8 @@ type runWriter struct {
 	filters   []filter
 	buffer    []byte
 	offset    uint64
+	// lowestRounds are those of the last row.
+	lowestRounds []uint64
 	// times must have each space before its first entry is added.
 	times spaceTimes
 }
@@ -75,15 +77,26 @@ func (w *runWriter) extendFooter(format leafFormat) {
 	for i := range w.entries {
 		next := &w.entries[i]
 		if len(spaces) == 0 || spaces[len(spaces)-1].space != next.space {
+			w.finishRow(spaces)
 			spaces = append(spaces, spaceRow{space: next.space, lowest: next.round, times: w.times[next.space]})
 		}
 		last := &spaces[len(spaces)-1]
-		last.rounds |= newRoundFilter(next.round)
+		if len(w.lowestRounds) <= maxOutlierCount {
+			w.lowestRounds = append(w.lowestRounds, next.round)
+		}
 		last.frontier, last.endRank = last.join(newFrontier(next.round)), w.run.entryCount+i+1
 	}
 	w.run.spaces, w.run.spaceCount = spaces, len(spaces)
 	w.run.sections = append(w.run.sections, section{w.entries[0].round, w.entries[0].space, format, int(w.offset)})
 	w.run.entryCount += len(w.entries)
+}
+
+// finishRow completes the last row of spaces, if there is one.
+func (w *runWriter) finishRow(spaces spaceTable) {
+	if index := len(spaces) - 1; index >= 0 {
+		first, end := spaces.getRanks(index)
+		spaces[index].outliers, w.lowestRounds = findOutliers(w.lowestRounds, end-first, spaces[index].highest), w.lowestRounds[:0]
+	}
 }
 
 func (w *runWriter) encodeSection(format leafFormat) []byte {
@@ -122,6 +135,7 @@ func (w *runWriter) finishRun() error {
 			return err
 		}
 	}
+	w.finishRow(w.run.spaces)
 	footer := w.buffer[:0]
 	for _, written := range w.run.sections {
 		footer = append(appendKey(footer, written.getFirstKey()), written.format[:]...)

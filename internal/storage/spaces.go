@@ -7,7 +7,7 @@ import (
 
 const (
 	legacySpaceRowSize = keySize + 16
-	spaceRowSize       = legacySpaceRowSize + 56
+	spaceRowSize       = legacySpaceRowSize + 72
 )
 
 // Period is the Unix milliseconds from First through Last. The zero value has none.
@@ -57,24 +57,15 @@ type spaceRow struct {
 	space  uint32
 	lowest uint64
 	frontier
-	// rounds lets lookups skip a run that has only a few rewritten records of an old space.
-	rounds roundFilter
+	outliers outliers
 	// endRank is the number of the run's entries through this space. It is 0 in a legacy run.
 	endRank int
 	// times include those of the records that the run has superseded or dropped.
 	times Times
 }
 
-// roundFilter is a Bloom filter of rounds. It excludes nothing once it has about 60.
-type roundFilter uint64
-
-func newRoundFilter(round uint64) roundFilter {
-	hash := mixBits(round)
-	return 1<<(hash%64) | 1<<(hash>>6%64) | 1<<(hash>>12%64) | 1<<(hash>>18%64)
-}
-
 func (r *spaceRow) coversRound(round uint64) bool {
-	return r.lowest <= round && r.mayContain(round) && newRoundFilter(round)&^r.rounds == 0
+	return r.lowest <= round && r.mayContain(round) && !r.outliers.excludes(round)
 }
 
 func (r *spaceRow) isPruned(pruned KeySet) bool {
@@ -108,7 +99,7 @@ func appendSpaceTable(buffer []byte, table spaceTable) []byte {
 	for _, row := range table {
 		buffer = appendFields(littleEndian.AppendUint32(buffer, row.space),
 			row.lowest, row.highest, row.present, uint64(row.endRank), row.times.Earliest, row.times.Latest, row.times.LatestUse,
-			row.times.Period.First, row.times.Period.Last, uint64(row.rounds))
+			row.times.Period.First, row.times.Period.Last, uint64(row.outliers.count), row.outliers.through, row.outliers.filter)
 	}
 	return buffer
 }
@@ -119,10 +110,10 @@ func decodeSpaceTable(data []byte, isLegacy bool) spaceTable {
 	for i := range table {
 		encoded := data[i*rowSize:][:rowSize]
 		getField := func(index int) uint64 { return littleEndian.Uint64(encoded[4+8*index:]) }
-		table[i] = spaceRow{space: littleEndian.Uint32(encoded), lowest: getField(0), frontier: frontier{getField(1), getField(2)}, rounds: math.MaxUint64, times: UnknownTimes}
+		table[i] = spaceRow{space: littleEndian.Uint32(encoded), lowest: getField(0), frontier: frontier{getField(1), getField(2)}, times: UnknownTimes}
 		if !isLegacy {
 			table[i].endRank, table[i].times = int(getField(3)), Times{getField(4), getField(5), getField(6), Period{getField(7), getField(8)}}
-			table[i].rounds = roundFilter(getField(9))
+			table[i].outliers = outliers{uint32(getField(9)), getField(10), getField(11)}
 		}
 	}
 	return table
