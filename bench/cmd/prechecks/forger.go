@@ -63,7 +63,6 @@ func prepareForger(ctx context.Context, directory string, isLying bool) (*forger
 
 // spray returns the number of forgeries that a majority endorsed, and of those that it refused.
 func (f *forger) spray(ctx context.Context, rate int, duration time.Duration) (figures string, err error) {
-	const firstRound = 1 << 40
 	var (
 		calls                       sync.WaitGroup
 		endorsedCount, refusedCount atomic.Int64
@@ -71,7 +70,7 @@ func (f *forger) spray(ctx context.Context, rate int, duration time.Duration) (f
 	sender, getOffset := router.GetClientInternals(f.client).Router, func(step int) time.Duration { return time.Duration(step) * time.Second / time.Duration(rate) }
 	err = loadgen.Pace(ctx, time.Now(), int(duration.Seconds())*rate, getOffset, func(step int) {
 		forged := f.authentic
-		forged.Round = firstRound + uint64(step)
+		forged.Round += 1 + uint64(step)
 		calls.Add(1)
 		sender.Start(&collector.Call{Certificate: &forged, PrecheckedMesh: f.precheckedMesh, Deadline: time.Now().Add(time.Second), Done: func(result *certificate.Result, err error) {
 			defer calls.Done()

@@ -188,7 +188,7 @@ func (c *Coordinator) mergeOwnRecord(o *operation, stored *record.Stored) *wire.
 	}
 	isNewKey := stored.IsEmpty()
 	merged := c.replica.MergeRecord(o.epoch, c.buildOwnMerge(o), authentic)
-	if o.IsPrechecked && isNewKey && merged.Endorsed {
+	if isNewKey && merged.Endorsed {
 		c.auditor.RecordVerifiedMark(o.key)
 	}
 	return merged
