@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// tableBytes has room for about 7,000 signers. On Linux, only the tables that were built take memory.
+	// tableBytes has room for about 20,000 signers. On Linux, only the tables that were built take memory.
 	tableBytes = 32 << 20
 	// threadsPerBuilder gives table building at most a quarter of the threads, and at least one.
 	threadsPerBuilder = 4

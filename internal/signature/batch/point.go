@@ -22,14 +22,14 @@ func (q *addend) getFactors() (sum, difference *[32]byte) {
 	return factors[q.negative&1], factors[^q.negative&1]
 }
 
-// computeSum sets p to the result of cachedSchedule, given the addend of each step.
+// computeSum sets p to the result of steps, given the addend of each step.
 func (p *extendedPoint) computeSum(addends *[stepCount]addend) {
 	*p = extendedPoint{}
 	p.y.One()
 	p.z.One()
 	for i := range addends {
 		p.add(&addends[i])
-		for range cachedSchedule.doublingCounts[i] {
+		for range steps.doublingCounts[i] {
 			p.double()
 		}
 	}

@@ -47,7 +47,11 @@ func newTableBuilder(entryCount int) *tableBuilder {
 
 // fillTable writes the table of geometry g for point, which it overwrites.
 func (b *tableBuilder) fillTable(table []simd.Entry, g geometry, point *edwards25519.Point) {
-	computeEntries(b.points, g, point, b.doubledTeeth[:])
+	computeEntries(b.points, g, point, b.doubledTeeth[:], func(p *edwards25519.Point, count int) {
+		for range count {
+			p.Double(p)
+		}
+	})
 	for i := range table {
 		_, _, z, _ := b.points[i].ExtendedCoordinates()
 		b.z[i] = *z
@@ -78,7 +82,7 @@ type serialEngine struct {
 func newSerialEngine(fallback VerifyFunc) engine {
 	return &serialEngine{
 		fallback: fallback,
-		builder:  newTableBuilder(cachedEntryCount),
+		builder:  newTableBuilder(keyEntryCount),
 		hasher:   sha512.New(),
 	}
 }
@@ -89,7 +93,7 @@ func (e *serialEngine) buildTables(jobs []job) {
 			jobs[i].table = nil
 			continue
 		}
-		e.builder.fillTable(jobs[i].table[:], cachedGeometry, &e.key)
+		e.builder.fillTable(jobs[i].table[:], keyGeometry, &e.key)
 	}
 }
 
@@ -134,7 +138,7 @@ func (e *serialEngine) computeResult(result *extendedPoint, pending job) {
 
 	var entries [stepCount]*simd.Entry
 	for i := range stepCount {
-		digit := &cachedSchedule.digits[i]
+		digit := &steps.digits[i]
 		index, negative := scalars[digit.TermIndex].selectEntry(digit)
 		entries[i], e.addends[i].negative = &tables[digit.TermIndex][index], negative
 	}

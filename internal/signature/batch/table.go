@@ -5,39 +5,35 @@ import "github.com/wilhaven/qcmesh/internal/signature/simd"
 // geometry is the shape of a table of multiples of a point P (Hamburg, "Fast and compact elliptic-curve
 // cryptography": signed multi-comb).
 //
-// Tooth t of comb c is 2^((c*toothCount + t) * toothStride) P. Each comb has an entry for every sum of its teeth in
+// Tooth t of comb c is 2^((c*toothCount + t) * columnCount) P. Each comb has an entry for every sum of its teeth in
 // which the last tooth is positive, and tooth t is positive if bit t of the entry's index is set, else negative.
-// A scalar multiplication adds one entry per comb in each of columnCount columns, columnStride doublings apart.
+// A scalar multiplication adds one entry per comb in each of columnCount columns, one doubling apart.
 type geometry struct {
-	combCount, toothCount, toothStride int
-	columnCount, columnStride          int
+	combCount, toothCount, columnCount int
 }
 
-// journal/decisions/signature-verification.md compares these shapes with others.
+// journal/decisions/signature-verification.md and compact-key-tables.md compare these shapes with others.
 var (
-	// cachedGeometry takes 51 additions and 16 doublings with a table of 4.5 KiB.
-	cachedGeometry = geometry{combCount: 3, toothCount: 5, toothStride: 17, columnCount: 17, columnStride: 1}
-	// uncachedGeometry is the fixed-window method: 51 additions and 250 doublings with the odd multiples up to 31P.
-	uncachedGeometry = geometry{combCount: 1, toothCount: 5, toothStride: 1, columnCount: 51, columnStride: 5}
-	// baseGeometry takes 22 additions with a table of 384 KiB, and shares the doublings of the key.
-	baseGeometry = geometry{combCount: 2, toothCount: maxToothCount, toothStride: 11, columnCount: 11, columnStride: 1}
+	// keyGeometry takes 51 additions and 50 doublings with a table of 1.5 KiB. To build and use one costs no more than a method without a table.
+	keyGeometry = geometry{combCount: 1, toothCount: 5, columnCount: 51}
 
-	cachedSchedule   = buildSchedule(cachedGeometry)
-	uncachedSchedule = buildSchedule(uncachedGeometry)
+	// baseGeometry takes 22 additions with a table of 192 KiB, and shares the doublings of the key.
+	baseGeometry = geometry{combCount: 1, toothCount: maxToothCount, columnCount: 22}
+
+	steps = buildSchedule()
 )
 
 // Sizes that follow from the geometries.
 const (
-	maxToothCount      = 12
-	cachedEntryCount   = 48
-	uncachedEntryCount = 16
-	baseEntryCount     = 4096
-	keyScalarBits      = 255
-	baseScalarBits     = 264
-	stepCount          = 51 + 22
+	keyEntryCount  = 16
+	keyScalarBits  = 255
+	maxToothCount  = 12
+	baseEntryCount = 2048
+	baseScalarBits = 264
+	stepCount      = 51 + 22
 )
 
-type keyTable [cachedEntryCount]simd.Entry
+type keyTable [keyEntryCount]simd.Entry
 
 // The indexes of the two products in sB - kA.
 const (
@@ -53,21 +49,21 @@ type schedule struct {
 	doublingCounts [stepCount]int
 }
 
-func buildSchedule(keyGeometry geometry) *schedule {
-	steps, count := new(schedule), 0
+func buildSchedule() *schedule {
+	result, count := new(schedule), 0
 	for bit := keyScalarBits; bit >= 0; bit-- {
 		if count > 0 {
-			steps.doublingCounts[count-1]++
+			result.doublingCounts[count-1]++
 		}
 		for termIndex, g := range [termCount]geometry{baseTerm: baseGeometry, keyTerm: keyGeometry} {
-			if bit%g.columnStride != 0 || bit/g.columnStride >= g.columnCount {
+			if bit >= g.columnCount {
 				continue
 			}
 			for comb := range g.combCount {
-				steps.digits[count] = simd.Digit{
+				result.digits[count] = simd.Digit{
 					TermIndex:  termIndex,
-					FirstBit:   bit + comb*g.toothCount*g.toothStride,
-					BitStride:  g.toothStride,
+					FirstBit:   bit + comb*g.toothCount*g.columnCount,
+					BitStride:  g.columnCount,
 					BitCount:   g.toothCount,
 					FirstEntry: comb << (g.toothCount - 1),
 				}
@@ -75,7 +71,7 @@ func buildSchedule(keyGeometry geometry) *schedule {
 			}
 		}
 	}
-	return steps
+	return result
 }
 
 // groupElement is a pointer to the point type of an engine.
@@ -87,7 +83,7 @@ type groupElement[Point any] interface {
 }
 
 // computeEntries sets entries to the table of geometry g for the point tooth, which it overwrites.
-func computeEntries[Point any, P groupElement[Point]](entries []Point, g geometry, tooth P, doubledTeeth []Point) {
+func computeEntries[Point any, P groupElement[Point]](entries []Point, g geometry, tooth P, doubledTeeth []Point, doubleRepeatedly func(p P, count int)) {
 	lastTooth := g.toothCount - 1
 	for comb := range g.combCount {
 		combEntries := entries[comb<<lastTooth:]
@@ -103,9 +99,7 @@ func computeEntries[Point any, P groupElement[Point]](entries []Point, g geometr
 			}
 			if t < lastTooth || comb+1 < g.combCount {
 				doubledTeeth[t] = *tooth.Double(tooth)
-				for range g.toothStride - 1 {
-					tooth.Double(tooth)
-				}
+				doubleRepeatedly(tooth, g.columnCount-1)
 			}
 		}
 		// Changing the sign of a tooth from negative to positive adds it twice.
