@@ -18,6 +18,7 @@ package protocol
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -50,6 +51,8 @@ type Config struct {
 	InheritedProofs []certificate.Evidence
 	// RequiredRestoreID is that of the registrylog.ObsoleteLogError that ended the previous start, or 0.
 	RequiredRestoreID uint64
+	// RefillLimits is zero except in the simulator, whose logs are short.
+	RefillLimits replica.RefillLimits
 }
 
 // Verifier is one start of a node.
@@ -93,7 +96,7 @@ func New(config Config, now time.Time) *Verifier {
 	v.stopIfRevoked()
 	v.Recovery = recovery.New(v.Host, v.Log, disk)
 	v.Auditor = precheck.NewAuditor(v.Host, config.Coordinator.Signatures)
-	v.Replica = replica.New(v.Host, v.Log, v.Auditor, v.Recovery, disk, config.FingerprintKey)
+	v.Replica = replica.New(v.Host, v.Log, v.Auditor, v.Recovery, disk, config.FingerprintKey, cmp.Or(config.RefillLimits, replica.DefaultRefillLimits))
 	v.Coordinator = coordinator.New(v.Host, v.Log, v.Replica, v.Auditor, config.Coordinator)
 	v.Voter = voter.New(v.Host, v.Log, v.Coordinator)
 	return v

@@ -17,6 +17,7 @@ type (
 	Key      = locator.Key
 	Position = locator.Position
 	Summary  = locator.Summary
+	Record   = locator.Record
 )
 
 // Origin states whether the store may lack records that it once reported durable.

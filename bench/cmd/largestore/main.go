@@ -72,7 +72,7 @@ func runBenchmark(ctx context.Context, o *options) (err error) {
 		return err
 	}
 	defer ports.Release()
-	b := new(benchmark)
+	b := &benchmark{hasTargetDisk: o.targetDirectory != ""}
 	temporaryDirectory, err := os.MkdirTemp(o.directory, "qcmesh-largestore-")
 	if err != nil {
 		return err

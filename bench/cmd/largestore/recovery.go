@@ -26,6 +26,9 @@ func (b *benchmark) measureRecovery(ctx context.Context, start time.Time) (strin
 
 func (b *benchmark) startOnEmptyDisk() (time.Time, error) {
 	b.GetProcess(measuredNode).Kill()
+	if !b.hasTargetDisk {
+		return time.Now(), errors.Join(os.RemoveAll(b.getDataDirectory()), b.Start(measuredNode))
+	}
 	directory := filepath.Join(b.targetDirectory, "store")
 	err := errors.Join(os.RemoveAll(b.getDataDirectory()), os.RemoveAll(directory), os.Mkdir(directory, 0o700), os.Symlink(directory, b.getDataDirectory()))
 	return time.Now(), errors.Join(err, b.Start(measuredNode))

@@ -25,8 +25,9 @@ const minStepDuration = 10 * time.Second
 type benchmark struct {
 	mesh
 	*generator
-	// targetDirectory receives the refilled store and the export.
+	// targetDirectory receives the export, and the refilled store if hasTargetDisk.
 	targetDirectory string
+	hasTargetDisk   bool
 	// loadWriteRate is measuredNode's in the last baseline, in MB/s.
 	loadWriteRate float64
 	damaged       []decision

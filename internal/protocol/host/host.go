@@ -102,17 +102,18 @@ type Host struct {
 	// RestoreID points to the ID of the group's latest restore order.
 	RestoreID *uint64
 
-	err             error
-	isStopping      bool
-	suspensionCount int
-	requestIDs      requestIDSource
-	coder           codec.Coder
-	encoded         []byte
-	durableEnd      storage.Position
-	progressEnd     storage.Position
-	outbox          []envelope
-	outboxMessages  wire.Queue
-	continuations   []continuation
+	err               error
+	isStopping        bool
+	suspensionCount   int
+	requestIDs        requestIDSource
+	coder             codec.Coder
+	encoded           []byte
+	durableEnd        storage.Position
+	progressEnd       storage.Position
+	unsyncedBatchSize storage.Position
+	outbox            []envelope
+	outboxMessages    wire.Queue
+	continuations     []continuation
 	// Handlers add to loopback while they read delivering.
 	loopback, delivering wire.Queue
 }

@@ -106,7 +106,7 @@ func (h *Host) GetDurableEnd() storage.Position { return h.durableEnd }
 // IsBacklogged reports that the disk is too far behind, or too full, to take more records.
 // A recovery goes on with a full disk, because a prune needs an active majority.
 func (h *Host) IsBacklogged() bool {
-	return h.Store.GetEnd()-h.durableEnd > maxUnsyncedBytes || h.IsDiskFull && h.Active
+	return h.GetUnsyncedSize() > maxUnsyncedBytes || h.IsDiskFull && h.Active
 }
 
 // DeliverLoopback passes the messages that this node sent to itself to handle,

@@ -14,7 +14,7 @@ import (
 // Store is a key-value log; storage.Store documents the methods. A crash keeps
 // a prefix of the writes, so whatever is durable implies all earlier writes.
 // Only Prefetch, GetCopy, GetFingerprint, HasStored, ScanSummaries, ScanSelected,
-// ReadRecords, ListSpaces and GetRelocationEnd may run off the loop.
+// ReadRecords, ReadRange, ListSpaces and GetRelocationEnd may run off the loop.
 type Store interface {
 	GetOrigin() storage.Origin
 	ClearOrigin()
@@ -30,11 +30,14 @@ type Store interface {
 	HasStored(key storage.Key, fingerprint uint64) (bool, error)
 	HasStoredRecently(key storage.Key, fingerprint uint64) bool
 	Put(key storage.Key, fingerprint uint64, value []byte) storage.Position
+	PutBatch(header storage.Key, records []storage.Record) storage.Position
 	Commit()
 	GetEnd() storage.Position
+	GetLogSize() uint64
 	ScanSummaries(buffer []storage.Summary, from, to storage.Position, limit int) ([]storage.Summary, storage.Position, error)
 	ScanSelected(selection storage.Selection, from storage.ScanCursor, to storage.Position, limit int) ([]storage.Summary, storage.ScanCursor, error)
 	ReadRecords(positions []storage.Position, visit func(key storage.Key, value []byte)) error
+	ReadRange(from, to storage.Position, visit func(storage.Record)) (next storage.Position, err error)
 	ListSpaces(first, last uint32) ([]storage.SpaceSummary, error)
 	Prune(keys storage.KeySet)
 	GetRelocationEnd() storage.Position
@@ -53,6 +56,8 @@ const (
 	SpacePlacements  // Round is the index of the entry that registered the epochs
 	SpaceOrphans     // keys of salvaged records whose epochs the registry log lacks
 	SpaceStatements  // recent statements that have no record
+	SpaceRefill
+	SpaceImportedBatches // Round is an export's ID; see PutBatch
 
 	// FirstMetadataSpace leaves room for later kinds of metadata.
 	FirstMetadataSpace uint32 = math.MaxUint32 - 255
@@ -62,7 +67,7 @@ const (
 // values and a second layout of registry entries, so a store of version 1 needs no conversion.
 // Version 3 adds the signer sets of marks, the table of disputes, the list of lost records, peers' revocations and SpaceStatements.
 // Version 4 moves the replica's state to a new key, with its trust and without reports.
-// Version 5 adds unverified records.
+// Version 5 adds refills from an export, and unverified records.
 const formatVersion format = 5
 
 type format uint32
@@ -140,6 +145,22 @@ func (h *Host) PutUnreported(key storage.Key, fingerprint uint64, value codec.Va
 		h.encoded = h.coder.Append(h.encoded[:0], value)
 		h.Store.Put(key, fingerprint, h.encoded)
 	}
+}
+
+// PutBatch is Store.PutBatch. The batch does not count toward IsBacklogged, so the caller must bound the unsynced ones.
+func (h *Host) PutBatch(header storage.Key, records []storage.Record) {
+	if h.err == nil {
+		start := h.Store.GetEnd()
+		size := h.Store.PutBatch(header, records) - start
+		h.unsyncedBatchSize += size
+		h.RunWhenDurable(func() { h.unsyncedBatchSize -= size })
+	}
+}
+
+// GetUnsyncedSize returns the size of the writes that are not durable, except those of PutBatch.
+func (h *Host) GetUnsyncedSize() storage.Position {
+	size := h.Store.GetEnd() - h.durableEnd
+	return size - min(size, h.unsyncedBatchSize)
 }
 
 // GetProgressEnd returns the end of the last Put.

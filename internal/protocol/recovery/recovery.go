@@ -58,6 +58,8 @@ type Records interface {
 	GetCopyState(slot int) CopyState
 	// GetStatementSources returns the peers whose statements without a record have been joined since their last StartCopy.
 	GetStatementSources() quorum.Slots
+	// GetRefillProgress returns the bytes of a peer's log that an empty disk has imported, and must import. totalSize is 0 without such an import.
+	GetRefillProgress() (importedSize, totalSize uint64)
 	// BeginEarlyVotes runs once per incarnation, before IsVotingEarly becomes true.
 	BeginEarlyVotes()
 	// FinishRecovery runs last before the node becomes active.

@@ -71,9 +71,6 @@ func (r *Replica) handleScanReply(slot int, m *wire.ScanReply) {
 	s.isComparing = true
 	reply, isActive, policy := *m, h.Active, r.getCopyPacing()
 	reply.Summaries, s.spare = append(reuse.Trim(s.spare[:0], len(m.Summaries)), m.Summaries...), nil
-	if r.hasJoinedSources(&m.Refill) {
-		reply.Next = max(reply.Next, m.Refill.End.Position)
-	}
 	h.Environment.Offload(host.WorkCopy, func() {
 		reply.Summaries = removeStored(h.Store, policy.StartJob(), reply.Summaries, isActive)
 	}, func() {

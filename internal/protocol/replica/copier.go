@@ -40,6 +40,9 @@ type source struct {
 	scan    copyRequest
 	fetches [maxOpenFetches]copyRequest
 	window  copyWindow
+	// covered has the exports that every reply has listed. A reverted peer may have answered some.
+	covered  exportSet
+	hasReply bool
 }
 
 // updateScanned moves scanned to the first record that may not be joined yet.
@@ -95,11 +98,11 @@ func (r *Replica) startCopy(slot int, target wire.Cursor, startTime time.Time) {
 func (r *Replica) driveCopies() {
 	h := r.host
 	r.rewindForOrphans()
-	if r.earlyKeys != nil && h.Store.GetEnd()-h.GetDurableEnd() > maxEarlyUnsyncedBytes {
+	if r.earlyKeys != nil && h.GetUnsyncedSize() > maxEarlyUnsyncedBytes {
 		return
 	}
 	for slot := range h.Layout.Replicas {
-		if s := &r.sources[slot]; s.isCopying && h.IsDue(s.startTime) && !h.IsBacklogged() {
+		if s := &r.sources[slot]; s.isCopying && h.IsDue(s.startTime) && !h.IsBacklogged() && !r.refill.isPostponed(slot) {
 			for index := range s.fetches {
 				if index == 0 || !h.Active {
 					r.advanceFetch(slot, s, &s.fetches[index])
@@ -124,7 +127,6 @@ func (r *Replica) advanceFetch(slot int, s *source, request *copyRequest) {
 	*request = copyRequest{message: fetch, id: fetch.ID, sentAt: r.host.Now, keys: make(map[keyHash]struct{}, len(differing))}
 	for index, summary := range differing {
 		fetch.Positions[index], request.keys[hashKey(summary.Key)] = summary.Position, struct{}{}
-		r.refill.recordFetch(slot, fetch.Boot, summary.Position)
 	}
 	r.sendCopyRequest(slot, request)
 }
@@ -135,11 +137,15 @@ func (r *Replica) advanceScan(slot int, s *source) {
 	case s.scan.message != nil || s.isComparing || len(s.unchecked) >= s.window.getScanCount():
 	case s.next.Boot != s.target.Boot || s.next.Position < s.target.Position:
 		scan := &wire.Scan{ID: r.host.NewRequestID(), From: s.next, To: s.target, Limit: uint32(s.window.getScanCount())}
+		scan.Reader, scan.Covered = uint8(r.host.Slot), r.listCovered()
+		r.refill.skipRefilledPart(slot, scan)
 		s.scan = copyRequest{message: scan, id: scan.ID, sentAt: r.host.Now}
 		r.sendCopyRequest(slot, &s.scan)
 	case !s.hasOpenFetch() && len(s.unchecked) == 0:
 		s.isCopying, s.scanned, s.unchecked = false, s.next, nil
 		r.cursors.copied[slot], r.cursors.isUnsaved = s.scanned, true
+		r.addCovered(s.covered...)
+		s.covered, s.hasReply = nil, false
 	}
 }
 
@@ -173,6 +179,10 @@ func (s *source) acceptReply(request *copyRequest, header *wire.CopyHeader, now 
 	request.message, request.keys = nil, nil
 	s.window.observeReply(now.Sub(request.sentAt))
 	s.target.Position = max(s.target.Position, header.RelocationEnd)
+	if !s.hasReply {
+		s.covered, s.hasReply = slices.Clone(header.Covered), true
+	}
+	s.covered = s.covered.intersect(header.Covered)
 	return true
 }
 
@@ -198,7 +208,7 @@ func (r *Replica) handleFetchReply(slot int, m *wire.FetchReply) {
 		r.host.Decode(stored.Key, stored.Value, &copied)
 		if r.host.Err() == nil && !r.skipOrphan(slot, stored.Key) {
 			if own := r.FindCachedStored(stored.Key); own != nil {
-				r.joinSourceRecord(stored.Key, own, &copied)
+				r.joinCopiedRecord(stored.Key, own, &copied)
 			} else {
 				openCount++
 				r.joinCopiedRecordLater(stored, finishJoin)
@@ -208,12 +218,12 @@ func (r *Replica) handleFetchReply(slot int, m *wire.FetchReply) {
 	finishJoin()
 }
 
-// joinCopiedRecordLater never calls done if the loader's queue is full. The fetch then times out.
-func (r *Replica) joinCopiedRecordLater(stored wire.StoredRecord, done func()) {
+// joinCopiedRecordLater never calls done if the loader's queue is full. A fetch then times out.
+func (r *Replica) joinCopiedRecordLater(stored wire.StoredRecord, done func()) (isQueued bool) {
 	copied := new(record.Stored)
 	r.host.Decode(stored.Key, bytes.Clone(stored.Value), copied)
-	r.LoadStoredLater(stored.Key, func(own *record.Stored) {
-		r.joinSourceRecord(stored.Key, own, copied)
+	return r.LoadStoredLater(stored.Key, func(own *record.Stored) {
+		r.joinCopiedRecord(stored.Key, own, copied)
 		done()
 	})
 }

@@ -124,6 +124,19 @@ func (r *Replica) recordServedCursor(slot int, cursor wire.Cursor) {
 	}
 }
 
+// saveServedCursor is recordServedCursor for a cursor that must outlast a crash.
+func (r *Replica) saveServedCursor(slot int, cursor wire.Cursor) {
+	if r.limitToServed(slot, cursor) != cursor {
+		r.recordServedCursor(slot, cursor)
+		r.saveCursors()
+	}
+}
+
+// hasServed reports whether this log includes all that the peer at slot has read to obtain cursor.
+func (r *Replica) hasServed(slot int, cursor wire.Cursor) bool {
+	return r.resolveCursor(r.limitToServed(slot, cursor)) == cursor.Position
+}
+
 // limitToServed returns cursor, which is from the peer at slot, with at most the position that this node remembers serving to it.
 func (r *Replica) limitToServed(slot int, cursor wire.Cursor) wire.Cursor {
 	if index := r.cursors.boots.findIndex(cursor.Boot); index >= 0 {

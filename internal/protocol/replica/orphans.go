@@ -51,8 +51,8 @@ func (r *Replica) skipOrphan(slot int, key storage.Key) bool {
 func (r *Replica) rewindForOrphans() {
 	for slot, count := range r.skippedOrphans[:r.host.Layout.Replicas] {
 		if count != 0 && count <= r.host.Registry.EpochCount() {
+			r.forgetCoverage()
 			r.sources[slot], r.cursors.copied[slot], r.skippedOrphans[slot] = source{}, wire.Cursor{}, 0
-			r.refill.startCursors[slot] = wire.Cursor{}
 			r.saveCursors()
 			r.host.PutUnreported(skippedOrphansKey, 0, &r.skippedOrphans)
 		}

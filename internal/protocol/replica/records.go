@@ -41,6 +41,7 @@ func (r recoveredRecords) StartCopy(slot int, reply *wire.FenceReply) {
 	r.startCopy(slot, reply.End, r.host.Now)
 	r.startStatementCopy(slot, reply.End.Boot)
 	r.restartEarlySource(slot)
+	r.refill.observeFence(slot, reply)
 }
 
 func (r recoveredRecords) GetCopyState(slot int) recovery.CopyState {
@@ -62,6 +63,10 @@ func (r recoveredRecords) GetStatementSources() (sources quorum.Slots) {
 	return sources
 }
 
+func (r recoveredRecords) GetRefillProgress() (importedSize, totalSize uint64) {
+	return min(r.refill.importedSize, r.refill.export.Size), r.refill.export.Size
+}
+
 func (r recoveredRecords) BeginEarlyVotes() { r.earlyKeys = newEarlyKeys() }
 
 func (r recoveredRecords) FinishRecovery() {
@@ -70,7 +75,6 @@ func (r recoveredRecords) FinishRecovery() {
 	r.renewDisputes()
 	r.releaseLastActive()
 	r.endRefill()
-	r.driveRefillRewrite()
 	r.finishRepair()
 	clear(r.statementCopies[:])
 }

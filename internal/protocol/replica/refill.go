@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"slices"
+	"time"
+
 	"github.com/wilhaven/qcmesh/internal/base/codec"
-	"github.com/wilhaven/qcmesh/internal/model/record"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
@@ -11,122 +14,164 @@ import (
 
 const refillVersion = 1
 
-var refillKey = storage.Key{Space: host.SpaceReplica, Round: 2}
+var refillKey = storage.Key{Space: host.SpaceRefill}
 
-// refillState spares the peers of a refilled disk the comparison of its whole log, for which a cold
-// start would wait. A peer that has joined the refill's sources has every record that the refill wrote.
-type refillState struct {
-	// finished is the stored description of this disk's refill, if there is one.
-	finished wire.Refill
-	// sources is not nil while this process refills an empty store.
-	sources []wire.Cursor
-	// isJoiningSource means that the running write is from a peer's log.
-	isJoiningSource bool
-	// rewriteKeys has the keys of all other writes before pending.End, which are for early votes. Each is written again
-	// after that position. Then pending replaces finished, and rewriteEnd is the end of the log.
-	rewriteKeys []storage.Key
-	pending     wire.Refill
-	rewriteEnd  storage.Position
-	// openLoadCount counts the loads of the rewrite.
-	openLoadCount int
-	// startCursors are the node's cursors at its start. A cold start replaces the boot IDs in the current ones.
-	startCursors [topology.MaxReplicas]wire.Cursor
+// refillProgress is the stored state of a refill. The zero value means that there is none.
+type refillProgress struct {
+	// isOpen lasts from the first start on an empty store until its recovery ends.
+	isOpen bool
+	// The rest is zero until the peer at slot has created export.
+	slot   int
+	export wire.Export
+	// The import has the records of export before next, except those that pruning has moved to before horizon.
+	next         storage.Position
+	horizon      wire.Cursor
+	importedSize uint64
 }
 
-func (s *refillState) Code(c *codec.Coder) {
+func (p *refillProgress) Code(c *codec.Coder) {
 	codec.Version(c, refillVersion)
-	s.finished.Code(c)
-}
-
-func (r *Replica) loadRefill(logEnd storage.Position) {
-	r.host.Load(refillKey, &r.refill)
-	r.refill.startCursors = r.cursors.copied
-	if logEnd == 0 {
-		r.refill.sources = make([]wire.Cursor, r.host.Layout.Replicas)
+	c.Bool(&p.isOpen)
+	if codec.Uint(c, &p.slot); p.slot >= topology.MaxReplicas {
+		c.Fail("a refill's source has slot %d, expected less than %d", p.slot, topology.MaxReplicas)
 	}
+	p.export.Code(c)
+	codec.Uint(c, &p.next)
+	p.horizon.Code(c)
+	codec.Uint(c, &p.importedSize)
 }
 
-// recordFetch notes that the refill may get the record at position of slot's log in boot.
-func (s *refillState) recordFetch(slot int, boot wire.BootID, position storage.Position) {
-	switch {
-	case s.sources == nil:
-	case s.sources[slot].Boot == 0 || s.sources[slot].Boot == boot:
-		s.sources[slot] = wire.Cursor{Boot: boot, Position: max(s.sources[slot].Position, position+1)}
-	default:
-		s.sources, s.rewriteKeys = nil, nil // The peer has restarted, perhaps from an old disk, so one cursor cannot name both logs.
-	}
+func (p *refillProgress) isImported() bool {
+	return p.export.ID != 0 && p.next >= p.export.End.Position
 }
 
-// joinSourceRecord is joinCopiedRecord for a value that recordFetch has seen.
-func (r *Replica) joinSourceRecord(key storage.Key, own, copied *record.Stored) {
-	r.refill.isJoiningSource = true
-	r.joinCopiedRecord(key, own, copied)
-	r.refill.isJoiningSource = false
+// refill fills an empty disk in three steps, of which only the first takes time in proportion to the store:
+//
+//  1. Import the log of one peer, the source, without decoding it (importer.go).
+//  2. Copy what the source has written since. The store then covers the export (coverage.go).
+//  3. Copy each other peer's log from the cursor that the source had for it.
+//
+// A peer that covers the export skips the imported records when it copies this log. See journal/decisions/refill.md.
+type refill struct {
+	*Replica
+	refillProgress
+	limits RefillLimits
+	// request is the open ExportRequest, which is to the peer at slot.
+	request copyRequest
+	// importer is not nil while this process imports.
+	importer *importer
+	// lastReplyTime is when the source last answered, or when this process began to wait for it.
+	lastReplyTime time.Time
+	// hasStartedCopy means that this process has started step 2 without a fence reply.
+	hasStartedCopy bool
 }
 
-// recordRefillWrite must precede each write of a record. It does not access the store's buffer.
-func (r *Replica) recordRefillWrite(key storage.Key) {
-	if s := &r.refill; s.sources != nil && !s.isJoiningSource {
-		if s.rewriteKeys = append(s.rewriteKeys, key); len(s.rewriteKeys) == maxRewriteKeyCount {
-			r.endRefill()
-		}
-	}
-}
-
-// endRefill makes the log so far the pending refill.
-func (r *Replica) endRefill() {
-	if s := &r.refill; s.sources != nil {
-		s.pending, s.sources = wire.Refill{End: wire.Cursor{Boot: r.boot, Position: r.host.Store.GetEnd()}, Sources: s.sources}, nil
-	}
-}
-
-// driveRefillRewrite writes a batch of rewriteKeys again, and stores the pending refill after the last.
-func (r *Replica) driveRefillRewrite() {
+// loadRefill keeps a refill only if the store has lost nothing.
+func (r *Replica) loadRefill(logEnd storage.Position, limits RefillLimits) {
 	h, s := r.host, &r.refill
-	if s.pending.Sources == nil || s.openLoadCount > 0 {
-		return
-	}
-	if len(s.rewriteKeys) == 0 {
-		s.finished, s.pending, s.rewriteKeys, s.rewriteEnd = s.pending, wire.Refill{}, nil, h.Store.GetEnd()
-		h.Put(refillKey, 0, s)
-		return
-	}
-	for len(s.rewriteKeys) > 0 && s.openLoadCount < rewriteBatchSize && r.IsServing() && !h.IsBacklogged() {
-		key := s.rewriteKeys[len(s.rewriteKeys)-1]
-		isQueued := r.LoadStoredLater(key, func(stored *record.Stored) {
-			if s.openLoadCount--; !stored.IsEmpty() && !h.FindEpoch(key).IsPruned(key.Round) {
-				h.Put(key, stored.ComputeFingerprint(&r.fingerprintKey), stored)
-			}
-		})
-		if !isQueued {
-			return
-		}
-		s.rewriteKeys, s.openLoadCount = s.rewriteKeys[:len(s.rewriteKeys)-1], s.openLoadCount+1
+	*s = refill{Replica: r, limits: limits}
+	if logEnd == 0 {
+		s.isOpen = true
+		h.Put(refillKey, 0, &s.refillProgress)
+	} else if h.Load(refillKey, &s.refillProgress); h.Store.GetOrigin() == storage.OriginSalvaged {
+		r.endRefill()
 	}
 }
 
-// describeRefill returns the part of the refill that a scan from start to end covers, if there is one.
-func (r *Replica) describeRefill(start storage.Position, end wire.Cursor) wire.Refill {
-	end.Position = min(end.Position, r.resolveCursor(r.refill.finished.End))
-	if end.Position <= start {
-		return wire.Refill{}
+// endRefill leaves whatever remains to the ordinary copies.
+func (r *Replica) endRefill() {
+	if s := &r.refill; s.isOpen {
+		*s = refill{Replica: r, limits: s.limits}
+		r.host.Put(refillKey, 0, &s.refillProgress)
 	}
-	return wire.Refill{End: end, Sources: r.refill.finished.Sources}
 }
 
-// hasJoinedSources reports whether this node has every record of a peer's refill.
-func (r *Replica) hasJoinedSources(refill *wire.Refill) bool {
-	if len(refill.Sources) != r.host.Layout.Replicas || r.skippedOrphans != (skippedOrphans{}) || len(r.repair.lost) > 0 {
-		return false
+func (s *refill) abandonRefill(reason string) {
+	s.host.Logger.Warn("copying the remaining records one by one, which is slower", "source", s.getSource().Node, "reason", reason)
+	s.endRefill()
+}
+
+func (s *refill) getSource() host.Peer { return s.host.GetOwner(s.host.Group, s.slot) }
+
+// observeFence makes the first trusted peer with a long log the source.
+func (s *refill) observeFence(slot int, reply *wire.FenceReply) {
+	h := s.host
+	if s.isOpen && s.export.ID == 0 && s.request.message == nil && reply.Trust == quorum.Trusted && reply.End.Position >= s.limits.MinLogSize {
+		request := &wire.ExportRequest{ID: h.NewRequestID()}
+		s.slot, s.request = slot, copyRequest{message: request, id: request.ID, sentAt: h.Now, resendAt: h.Now}
 	}
-	for slot, source := range refill.Sources {
-		switch {
-		case source.Boot == 0:
-		case slot == r.host.Slot && r.resolveCursor(source) == source.Position:
-		case hasReached(r.cursors.copied[slot], source) || hasReached(r.refill.startCursors[slot], source):
-		default:
-			return false
+}
+
+func (s *refill) handleExportReply(slot int, m *wire.ExportReply) {
+	if s.request.message == nil || m.ID != s.request.id || slot != s.slot {
+		return
+	}
+	if s.request = (copyRequest{}); m.Export.ID == 0 {
+		s.abandonRefill("the source lacks some records")
+		return
+	}
+	s.export, s.horizon = m.Export, m.Export.End
+	s.host.Put(refillKey, 0, &s.refillProgress)
+}
+
+func (s *refill) isCovered() bool { return slices.Contains(s.listCovered(), s.export.ID) }
+
+// isWaitingForSource reports whether step 1 or 2 runs.
+func (s *refill) isWaitingForSource() bool {
+	return s.export.ID != 0 && (!s.isImported() || !s.isCovered() && (s.sources[s.slot].isCopying || s.cursors.copied[s.slot] == wire.Cursor{}))
+}
+
+// isPostponed reports whether the copy from the peer at slot waits for an earlier step.
+func (s *refill) isPostponed(slot int) bool {
+	return s.request.message != nil || s.isWaitingForSource() && (slot != s.slot || !s.isImported())
+}
+
+func (s *refill) driveRefill() {
+	h := s.host
+	switch {
+	case !s.isOpen:
+	case s.request.message != nil && h.IsDue(s.request.sentAt.Add(copyTimeout)):
+		s.request, s.sources[s.slot].isCopying = copyRequest{}, false // The next attempt chooses again.
+	case s.request.message != nil:
+		if h.IsDue(s.request.resendAt) {
+			s.sendCopyRequest(s.slot, &s.request)
 		}
+	case !s.isWaitingForSource():
+	case s.lastReplyTime.IsZero() || !s.recovery.IsFencing() || s.isImported() && s.sources[s.slot].isCopying:
+		s.lastReplyTime = h.Now
+	case h.IsDue(s.lastReplyTime.Add(s.getSourceTimeout())):
+		s.abandonRefill("the source does not answer")
+	case s.isImported():
+		if !s.hasStartedCopy {
+			s.hasStartedCopy = true
+			s.startCopy(s.slot, s.horizon, h.Now) // The attempt may not have fenced the source.
+		}
+	case s.importer == nil:
+		s.importer = newImporter(s)
+	default:
+		s.importer.driveImport()
 	}
-	return true
+}
+
+// getSourceTimeout grows with the export, as the time does that the ordinary copies would need.
+func (s *refill) getSourceTimeout() time.Duration {
+	return min(copyTimeout+time.Duration(s.export.Size/sourceTimeoutBytesPerSecond)*time.Second, maxSourceTimeout)
+}
+
+// skipRefilledPart lets the first scan of the peer at slot start after the records that the refill has supplied.
+func (s *refill) skipRefilledPart(slot int, scan *wire.Scan) {
+	switch {
+	case !s.isImported() || scan.From != wire.Cursor{}:
+	case slot == s.slot:
+		scan.From, scan.Horizon = s.export.End, s.horizon
+	case s.isCovered() && slot < len(s.export.Copied):
+		scan.From, scan.Reader = s.export.Copied[slot], uint8(s.slot)
+	}
+}
+
+// recordRefillWrite must precede each write of a record, other than the import's. It does not access the store's buffer.
+func (r *Replica) recordRefillWrite(key storage.Key) {
+	if running := r.refill.importer; running != nil {
+		running.ownKeys.addKey(key)
+	}
 }

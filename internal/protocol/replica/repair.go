@@ -30,6 +30,8 @@ type repairState struct {
 	deadline time.Time
 	// isAbandoned means that this process has reset its cursors, so that its copies find the lost records.
 	isAbandoned bool
+	// end follows the records that this process has repaired.
+	end storage.Position
 }
 
 func (s *repairState) Code(c *codec.Coder) {
@@ -97,7 +99,7 @@ func (r *Replica) handleRepairReply(m *wire.RepairReply) {
 		return
 	}
 	h.Put(repairKey, 0, s)
-	if len(s.lost) == 0 {
+	if s.end = h.Store.GetEnd(); len(s.lost) == 0 {
 		h.Logger.Info("repaired the damaged records with identical ones from peers")
 		r.recovery.RepeatAttempt()
 	}
@@ -141,8 +143,8 @@ func (r *Replica) endRepairWait() bool {
 		s.deadline = h.Now.Add(repairTimeout)
 	}
 	if s.isAbandoned = h.IsDue(s.deadline); s.isAbandoned {
+		r.forgetCoverage()
 		clear(r.cursors.copied[:])
-		clear(r.refill.startCursors[:])
 	}
 	return s.isAbandoned
 }
@@ -150,7 +152,7 @@ func (r *Replica) endRepairWait() bool {
 // finishRepair runs when a recovery has copied whatever was lost.
 func (r *Replica) finishRepair() {
 	if len(r.repair.lost) > 0 {
-		r.repair = repairState{}
+		r.repair = repairState{end: r.host.Store.GetEnd()}
 		r.host.Put(repairKey, 0, &r.repair)
 	}
 }

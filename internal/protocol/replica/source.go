@@ -3,44 +3,58 @@ package replica
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/base/pacing"
 	"github.com/wilhaven/qcmesh/internal/base/reuse"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
 func (r *Replica) handleScan(from host.Peer, slot int, m *wire.Scan) {
-	if m.To.Boot != r.boot || m.To.Position > r.host.GetDurableEnd() || m.Limit == 0 || m.Limit > maxScanCount {
+	if m.To.Boot != r.boot || m.To.Position > r.host.GetDurableEnd() || m.Limit == 0 || m.Limit > maxScanCount || m.Reader >= topology.MaxReplicas {
 		return
 	}
-	served := r.limitToServed(slot, m.From)
+	served := r.limitToServed(int(m.Reader), m.From)
 	if served != m.From && served.Boot == r.boot {
 		r.recovery.StopResumed(fmt.Sprintf("%s has read its log up to position %d, but it remembers serving only %d", from.Node, m.From.Position, served.Position))
 		return
 	}
-	r.recordServedCursor(slot, m.To)
 	start := min(r.resolveCursor(served), m.To.Position)
-	reply := &wire.ScanReply{CopyHeader: wire.CopyHeader{ID: m.ID}, Refill: r.describeRefill(start, m.To)}
+	if !r.hasServed(slot, m.Horizon) {
+		start = 0
+	}
+	r.recordServedCursor(slot, m.To)
+	reply := &wire.ScanReply{CopyHeader: wire.CopyHeader{ID: m.ID}}
 	r.serveCopy(from, &r.servedScanCounts[slot], 1, reply, &reply.CopyHeader, func(job *pacing.Pacer) (err error) {
-		reply.Summaries, reply.Next, err = scanInSteps(r.host.Store, job, reuse.Reset(r.sentSummaries[slot]), start, m.To.Position, int(m.Limit))
+		reply.Summaries, reply.Next, err = scanInSteps(r.host.Store, job, reuse.Reset(r.sentSummaries[slot]), start, m.To.Position, int(m.Limit), m.Covered)
 		r.sentSummaries[slot] = reply.Summaries
 		return err
 	})
 }
 
-// scanInSteps is host.ScanRecords with pauses.
-func scanInSteps(store host.Store, job *pacing.Pacer, summaries []storage.Summary, from, to storage.Position, limit int) ([]storage.Summary, storage.Position, error) {
+// scanInSteps is host.ScanRecords with pauses. It omits the batches that were imported from skipped.
+func scanInSteps(store host.Store, job *pacing.Pacer, summaries []storage.Summary, from, to storage.Position, limit int, skipped exportSet) ([]storage.Summary, storage.Position, error) {
 	var step []storage.Summary
-	for remaining := limit; ; remaining -= scanStepCount {
+	for stepCount := scanStepCount; ; job.PauseIfDue() {
 		var err error
-		step, from, err = host.ScanRecords(store, step, from, to, min(remaining, scanStepCount))
-		summaries = append(summaries, step...)
-		if err != nil || from >= to || remaining <= scanStepCount {
+		step, from, err = store.ScanSummaries(step, from, to, min(limit, stepCount))
+		limit, stepCount = limit-stepCount, scanStepCount
+		for _, summary := range step {
+			// Pruning may have moved a header behind its batch.
+			if end := storage.Position(summary.Fingerprint); summary.Key.Space == host.SpaceImportedBatches && end > summary.Position &&
+				slices.Contains(skipped, wire.ExportID(summary.Key.Round)) {
+				from, stepCount = min(end, to), batchGapStepCount
+				break
+			} else if summary.Key.Space < host.FirstMetadataSpace {
+				summaries = append(summaries, summary)
+			}
+		}
+		if err != nil || from >= to || limit <= 0 {
 			return summaries, from, err
 		}
-		job.PauseIfDue()
 	}
 }
 
@@ -84,7 +98,8 @@ func (r *Replica) serveCopy(from host.Peer, openCount *int, limit int, reply wir
 			h.Fail(fmt.Errorf("read the log for %s: %w", from.Node, err))
 			return
 		}
-		header.Dependency, header.RelocationEnd = h.DependOn(h.Registry.Size()), max(h.Store.GetRelocationEnd(), r.refill.rewriteEnd)
+		header.Dependency, header.RelocationEnd = h.DependOn(h.Registry.Size()), max(h.Store.GetRelocationEnd(), r.getCoverageEnd())
+		header.Covered = r.listCovered()
 		h.Send(from, reply)
 	})
 }

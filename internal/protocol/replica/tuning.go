@@ -1,6 +1,10 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
 
 // Reads of old records (loader.go).
 const (
@@ -24,10 +28,6 @@ const (
 	maxCopiedKeyCount = 1 << 15
 	// keyCopyTimeout lets a request learn before its own timeout that this owner cannot vote.
 	keyCopyTimeout = time.Second
-	// maxRewriteKeyCount bounds refillState.rewriteKeys to 64 MiB. The peers compare the part of a refill that follows those.
-	maxRewriteKeyCount = 1 << 22
-	// rewriteBatchSize bounds the loads that one tick starts for them.
-	rewriteBatchSize = 1024
 	// maxEarlyUnsyncedBytes pauses the copies of logs, because each vote waits for all earlier writes.
 	maxEarlyUnsyncedBytes = 4 << 20
 )
@@ -56,6 +56,8 @@ const (
 	maxScanCount   = fetchesPerScan * maxFetchCount
 	// scanStepCount is the number of records that a scan reads without a pause.
 	scanStepCount = 256
+	// batchGapStepCount replaces it after a skipped batch, because few records precede the next one.
+	batchGapStepCount = 32
 	// prefetchDistance is how many summaries ahead a comparison prefetches the store's index.
 	prefetchDistance = 8
 	// postponedRunsPerFetch sets how many summaries are postponed together when another copy
@@ -70,4 +72,39 @@ const (
 	maxCopyDuration = 2 * time.Second
 	// copyTimeout abandons a peer that has stopped or restarted.
 	copyTimeout = 3 * time.Second
+)
+
+// RefillLimits are the sizes of a refill, in bytes. journal/decisions/refill.md has the measurements.
+type RefillLimits struct {
+	// MinLogSize is the shortest log to import. The ordinary copies of a shorter one take a fraction of a second.
+	MinLogSize storage.Position
+	// RangeSizeUnit times a fetch's number of records is the size of a RangeRead.
+	RangeSizeUnit storage.Position
+	// MaxBatchSize spreads the syncs of a commit over many records. A refill holds about five batches in memory.
+	MaxBatchSize storage.Position
+}
+
+// DefaultRefillLimits are those of a real node.
+var DefaultRefillLimits = RefillLimits{MinLogSize: 8 << 20, RangeSizeUnit: maxRangeSize / maxFetchCount, MaxBatchSize: 16 << 20}
+
+// Refills (refill.go).
+const (
+	// maxOpenRangeReads of maxRangeSize sustain 600 MB/s over a round trip of 10 ms, and fit a link's send queue.
+	maxOpenRangeReads = 8
+	maxRangeSize      = 1 << 20
+	// maxUnsyncedBatchCount lets the loop prepare a batch while the disk writes the previous one.
+	maxUnsyncedBatchCount = 2
+	// A batch shrinks, by up to batchSizeRatio, while its write takes longer than maxBatchLatency.
+	batchSizeRatio  = 8
+	maxBatchLatency = 200 * time.Millisecond
+	// maxOpenJoinCount leaves most of the loader's queue to requests.
+	maxOpenJoinCount = 1024
+	// The filter of own keys has a word for every exportBytesPerOwnKeyWord, in which time a group decides less than one request.
+	exportBytesPerOwnKeyWord               = 64 << 10
+	minOwnKeyWordCount, maxOwnKeyWordCount = 256, 2 << 20
+	// A refill waits a second longer for its source for every sourceTimeoutBytesPerSecond of the export, up to maxSourceTimeout.
+	sourceTimeoutBytesPerSecond = 100 << 20
+	maxSourceTimeout            = 30 * time.Minute
+	// maxExportCount bounds an exportSet. A peer compares the whole log of a disk that was refilled from an earlier export.
+	maxExportCount = 8
 )

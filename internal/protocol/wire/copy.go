@@ -29,6 +29,12 @@ type Scan struct {
 	From, To Cursor
 	// Limit is the most summaries that the reply may have.
 	Limit uint32
+	// Reader is the slot of the owner that has read up to From: the sender, or the source of its refill.
+	Reader uint8
+	// Horizon is zero, or a cursor that the log must include for From to count.
+	Horizon Cursor
+	// Covered has the exports whose records the sender has. The reply may omit what was imported from those.
+	Covered []ExportID
 }
 
 func (*Scan) Kind() Kind { return kindScan }
@@ -38,6 +44,9 @@ func (m *Scan) Code(c *codec.Coder) {
 	m.From.Code(c)
 	m.To.Code(c)
 	codec.Uint(c, &m.Limit)
+	codec.Uint(c, &m.Reader)
+	m.Horizon.Code(c)
+	codec.Slice(c, &m.Covered, (*ExportID).Code)
 }
 
 // CopyHeader is common to the replies of a copy. It depends on the sender's
@@ -46,14 +55,17 @@ type CopyHeader struct {
 	Dependency
 	ID RequestID
 	// RelocationEnd is how far the copy must read to find the records that
-	// pruning, or the end of a Refill, moved to the end of the log.
+	// pruning moved to the end of the log, and those of Covered.
 	RelocationEnd locator.Position
+	// Covered has the exports whose records the log has.
+	Covered []ExportID
 }
 
 func (h *CopyHeader) Code(c *codec.Coder) {
 	h.Checkpoint.Code(c)
 	h.ID.Code(c)
 	codec.Uint(c, &h.RelocationEnd)
+	codec.Slice(c, &h.Covered, (*ExportID).Code)
 }
 
 // ScanReply answers a Scan up to position Next.
@@ -61,20 +73,6 @@ type ScanReply struct {
 	CopyHeader
 	Summaries []locator.Summary
 	Next      locator.Position
-	// Refill is set if the scan has not reached its end.
-	Refill Refill
-}
-
-// Refill says that a node's log has, before End, only records that it copied from its peers' logs, or has written again since.
-type Refill struct {
-	End Cursor
-	// Sources has, by slot, a position after the last record that was copied from a peer.
-	Sources []Cursor
-}
-
-func (r *Refill) Code(c *codec.Coder) {
-	r.End.Code(c)
-	codec.Slice(c, &r.Sources, (*Cursor).Code)
 }
 
 func (*ScanReply) Kind() Kind { return kindScanReply }
@@ -97,7 +95,6 @@ func (m *ScanReply) Code(c *codec.Coder) {
 		s.Fingerprint, s.Position = order.Uint64(data[12:]), locator.Position(order.Uint64(data[20:]))
 	})
 	codec.Uint(c, &m.Next)
-	m.Refill.Code(c)
 }
 
 // Fetch asks the start named by Boot for the records at some scanned positions.

@@ -71,6 +71,10 @@ const (
 	kindRoundScanReply
 	kindKeyCopy
 	kindKeyCopyReply
+	kindExportRequest
+	kindExportReply
+	kindRangeRead
+	kindRangeReply
 )
 
 var constructors = [...]func() Message{
@@ -118,6 +122,10 @@ var constructors = [...]func() Message{
 	kindRoundScanReply:     construct[RoundScanReply],
 	kindKeyCopy:            construct[KeyCopy],
 	kindKeyCopyReply:       construct[KeyCopyReply],
+	kindExportRequest:      construct[ExportRequest],
+	kindExportReply:        construct[ExportReply],
+	kindRangeRead:          construct[RangeRead],
+	kindRangeReply:         construct[RangeReply],
 }
 
 func construct[T any, P interface {
@@ -166,7 +174,7 @@ type Decoder struct {
 	scanReply  ScanReply
 }
 
-// Decode parses one message. A Merge, MergeReply, ScanReply or FetchReply may alias
+// Decode parses one message. A Merge, MergeReply, ScanReply, FetchReply or RangeReply may alias
 // data and is valid until the next call; any other message is the caller's to keep.
 func (d *Decoder) Decode(data Encoded) (Message, error) {
 	if len(data) > 0 {
@@ -177,7 +185,7 @@ func (d *Decoder) Decode(data Encoded) (Message, error) {
 			return &d.mergeReply, d.coder.Decode(data[1:], &d.mergeReply)
 		case kindScanReply:
 			return &d.scanReply, d.coder.Decode(data[1:], &d.scanReply)
-		case kindFetchReply:
+		case kindFetchReply, kindRangeReply:
 			return Decode(&d.coder, data)
 		}
 	}

@@ -22,3 +22,10 @@ type Summary struct {
 	Fingerprint uint64
 	Position    Position // Start of the record.
 }
+
+// Record is a value with its key and fingerprint.
+type Record struct {
+	Key         Key
+	Fingerprint uint64
+	Value       []byte
+}

@@ -77,6 +77,8 @@ const (
 	declinedVote
 	recoveredLostSegment
 	countedForgedVote
+	importedRecord
+	inheritedCursor
 	// Only RunPrecheckSchedule reaches the situations from here on.
 	falseAcceptance
 	acceptanceAfterForgery
@@ -85,6 +87,7 @@ const (
 	earlyVote
 	copiedKey
 	faultDuringEarlyVotes
+	resumedImport
 	situationCount
 )
 
@@ -161,6 +164,8 @@ var situationNames = [situationCount]string{
 	declinedVote:            "an owner declined an optional request",
 	recoveredLostSegment:    "a later frame caused the retransmission of a lost one",
 	countedForgedVote:       "an acceptance needed both honest and forged votes",
+	importedRecord:          "an empty disk imported a record",
+	inheritedCursor:         "a refill continued from a cursor of its source",
 
 	falseAcceptance:          "a majority endorsed a forgery without a check",
 	acceptanceAfterForgery:   "a certificate was accepted for a key that a forgery had taken",
@@ -169,6 +174,7 @@ var situationNames = [situationCount]string{
 	earlyVote:             "a new process voted before its recovery ended",
 	copiedKey:             "a recovery copied a record for an early vote",
 	faultDuringEarlyVotes: "a fault hit a node that voted early",
+	resumedImport:         "a later start continued an import",
 }
 
 func (s Situation) String() string { return situationNames[s] }

@@ -26,7 +26,8 @@ func RunSlowCopySchedule(seed uint64, replicas int, trace io.Writer) Outcome {
 func (g *faultGenerator) slowDownCopies() {
 	g.network.dropPackets(func(p *packet) bool {
 		_, isScan := p.message.(*wire.Scan)
-		return isScan && (!p.from.verifier.Active || g.drawBool(0.9))
+		_, isRangeRead := p.message.(*wire.RangeRead)
+		return isRangeRead && g.drawBool(0.7) || isScan && (!p.from.verifier.Active || g.drawBool(0.9))
 	})
 	g.schedule(g.drawDuration((g.end-g.now)/4), func() {
 		if p := g.drawProcess(g.targetGroup); p != nil && !p.disk.isStray() && !g.isRetired(p.node.group) {

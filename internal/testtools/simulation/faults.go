@@ -57,7 +57,7 @@ var faultKinds = []func(*faultGenerator, *process){
 // triggerMessages are the messages after which a fault is most dangerous.
 var triggerMessages = []wire.Message{
 	new(wire.Merge), new(wire.MergeReply), new(wire.Proposal), new(wire.ProposalReply), new(wire.BarrierReply), new(wire.LogEntries),
-	new(wire.ReserveReply), new(wire.Fence), new(wire.FenceReply), new(wire.ScanReply),
+	new(wire.ReserveReply), new(wire.Fence), new(wire.FenceReply), new(wire.ScanReply), new(wire.ExportReply), new(wire.RangeReply),
 }
 
 // startFaults injects faults during the next duration.

@@ -73,6 +73,8 @@ type meshConfig struct {
 	addedGroupCount int
 	// hasUndeclaredAnchors leaves the declaration out of every node's configuration.
 	hasUndeclaredAnchors bool
+	// hasImports makes every log long enough for an empty disk to import it.
+	hasImports bool
 }
 
 // conditions are the background behaviour of the network, disks and processors.
@@ -124,6 +126,7 @@ type mesh struct {
 	hasPrechecks bool
 	// hasSlowCopies stops the copies of logs during faults.
 	hasSlowCopies bool
+	imports       importChecker
 
 	now    time.Duration
 	events eventQueue
@@ -136,6 +139,7 @@ func newMesh(config meshConfig, random *rand.Rand, trace io.Writer) *mesh {
 	m := &mesh{
 		conditions: healthyConditions,
 		random:     random,
+		imports:    importChecker{isEnabled: config.hasImports},
 		layout:     topology.Layout{Replicas: config.replicas},
 		genesis: registry.Genesis{
 			Anchor: meshAuthority.Anchor(), Replicas: config.replicas, GroupCount: config.groupCount - config.addedGroupCount,

@@ -86,6 +86,7 @@ func (n *network) decodeMessage(from *process, message wire.Encoded) wire.Messag
 
 func (n *network) route(p *packet) {
 	p.from.observeFence(p.message)
+	n.mesh.imports.observeMessage(p.from, p.message)
 	if n.onSend != nil {
 		n.onSend(p)
 	}

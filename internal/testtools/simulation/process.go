@@ -93,6 +93,7 @@ func startProcess(n *node, d *disk) *process {
 		Key:               d.getKey(n.id),
 		InheritedProofs:   d.inheritedProofs,
 		RequiredRestoreID: d.requiredRestoreID,
+		RefillLimits:      m.imports.getLimits(),
 	}, p.getTime())
 	d.requiredRestoreID = 0
 	p.snapshotSize = p.verifier.Log.GetSnapshotHeader().Checkpoint.Size

@@ -23,6 +23,8 @@ type logRecord struct {
 	value []byte
 	// previousHash is the image's hash before the record.
 	previousHash uint64
+	// continuesBatch means that a crash keeps the record if it keeps the previous one.
+	continuesBatch bool
 }
 
 // image is the content of a disk. Copies of an image share memory, so its
@@ -203,7 +205,7 @@ func (s *store) Put(key storage.Key, fingerprint uint64, value []byte) storage.P
 	if len(s.records) >= maxRecordCount {
 		reportViolation("progress", "%s has written more than %d records", s.process, maxRecordCount)
 	}
-	s.records = append(s.records, logRecord{storage.Summary{Key: key, Fingerprint: fingerprint, Position: s.end}, bytes.Clone(value), s.hash})
+	s.records = append(s.records, logRecord{storage.Summary{Key: key, Fingerprint: fingerprint, Position: s.end}, bytes.Clone(value), s.hash, false})
 	s.hash = xxhash.Sum64(value) ^ (s.hash+key.Round+uint64(key.Space))*hashMultiplier
 	s.end += storage.Position(recordHeaderSize + len(value))
 	clear(s.buffer)
@@ -237,6 +239,9 @@ func (s *store) crash() {
 	m, d := s.process.mesh, s.process.disk
 	unsyncedCount := len(s.records) - len(d.records)
 	lostCount := drawElement(m.random, unsyncedCount, m.random.IntN(unsyncedCount+1))
+	for lostCount > 0 && s.records[len(s.records)-lostCount].continuesBatch {
+		lostCount--
+	}
 	m.markIf(lostUnsyncedWrites, lostCount > 0)
 	if lostCount == unsyncedCount || d.machine.journal != s.journal { // The writes of a resumed process have not left its memory.
 		return

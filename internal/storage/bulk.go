@@ -1,0 +1,88 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+)
+
+// GetLogSize returns the number of bytes in the log. It does no I/O.
+func (s *Store) GetLogSize() uint64 {
+	current := s.manifest.Load()
+	writtenEnd := current.getActiveSegment().end
+	return uint64(current.getLogSize() + max(s.GetEnd(), writtenEnd) - writtenEnd)
+}
+
+// ReadRange calls visit for each record that starts from from up to to, in log order, except those that pruning has
+// removed. to must be durable; otherwise both may be any positions. A value is valid only during the call.
+// next is at least to, and no record starts between the two.
+func (s *Store) ReadRange(from, to Position, visit func(Record)) (next Position, err error) {
+	durable := s.getDurable()
+	if to > durable {
+		return from, fmt.Errorf("storage: range ends at %d, expected at most the durable end %d", to, durable)
+	}
+	reader := acquireReader()
+	defer releaseReader(reader)
+	for next = from; next < to; {
+		current := s.manifest.Load()
+		source := current.findSegment(next, durable)
+		if source.base >= to {
+			return source.base, nil
+		}
+		err = reader.seekRecord(source, next)
+		for err == nil && reader.position < to {
+			var found record
+			if found, err = reader.readNext(); err == nil && next <= found.position && found.position < to {
+				visit(Record{Key: found.getKey(), Fingerprint: found.fingerprint, Value: found.value})
+				next = found.position + 1
+			}
+		}
+		switch {
+		case err == nil:
+			return to, nil
+		case errors.Is(err, io.EOF):
+			next = max(next+1, source.end)
+		case s.manifest.Load() == current:
+			return from, s.diagnoseReadError(reader, err)
+		}
+	}
+	return next, nil
+}
+
+// seekRecord points the reader at the start of a record of source at or before position, or else at the start of source.
+// It searches backward, so that the reader meets any damage after position instead of skipping it.
+func (r *segmentReader) seekRecord(source segment, position Position) error {
+	for distance := Position(2 * recordSizeEstimate); source.base+distance < position; distance *= 2 {
+		r.reset(source, position-distance, sequentialReadSize)
+		for r.skipHole(); r.position <= position; r.skipHole() {
+			if found, isValid, err := r.probeRecord(); isValid || err != nil {
+				r.position = found.position
+				return err
+			}
+			r.position++
+		}
+	}
+	r.reset(source, source.base, sequentialReadSize)
+	return nil
+}
+
+// PutBatch is a Put of each of records, after one of header without a value. The header's fingerprint is the
+// end of the last record, so that a scan can skip them. A crash keeps all of these or none.
+func (s *Store) PutBatch(header Key, records []Record) Position {
+	size := Position(headerSize)
+	for index := range records {
+		checkValueSize(records[index].Key, records[index].Value)
+		size += Position(headerSize + len(records[index].Value))
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.putLocked(header, uint64(s.buffer.skipPadding(s.buffer.end)+size), nil)
+	for index := range records {
+		s.Prefetch(records[min(index+batchPrefetchDistance, len(records)-1)].Key)
+		s.putLocked(records[index].Key, records[index].Fingerprint, records[index].Value)
+	}
+	return s.buffer.end
+}
+
+// batchPrefetchDistance is how many records ahead PutBatch prefetches the index.
+const batchPrefetchDistance = 8
