@@ -81,7 +81,38 @@ func (s *Store) PutBatch(header Key, records []Record) Position {
 		s.Prefetch(records[min(index+batchPrefetchDistance, len(records)-1)].Key)
 		s.putLocked(records[index].Key, records[index].Fingerprint, records[index].Value)
 	}
+	s.bulkEnd = s.buffer.end
 	return s.buffer.end
+}
+
+// commitWithoutJournal writes the buffered records once, as a checkpoint, where a commit writes them three times.
+//
+// A frame without records announces the new end, so that a crash during the checkpoint leaves a matching log.
+// A second one has the checkpoint as its base, so that no earlier data directory matches once the records are durable.
+func (w *logWriter) commitWithoutJournal() error {
+	s := w.store
+	if err := w.waitForCheckpoint(); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	next := w.cutCommit()
+	batch := w.cutBatch(next)
+	s.mutex.Unlock()
+	w.sealRecords(next, true)
+	clear(w.extents)
+	for _, step := range [...]func() error{
+		func() error { return w.writeFrame(next.end, nil) },
+		func() error { return w.startCheckpoint(batch) },
+		w.waitForCheckpoint,
+		func() error { return w.writeFrame(next.end, nil) },
+		func() error { return w.publishCommit(next) },
+	} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	w.reportDurable(next.end)
+	return nil
 }
 
 // batchPrefetchDistance is how many records ahead PutBatch prefetches the index.

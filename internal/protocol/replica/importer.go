@@ -176,7 +176,7 @@ func (i *importer) finishBatch(latency time.Duration) {
 	maxSize := i.refill.limits.MaxBatchSize
 	if i.unsyncedCount--; latency > maxBatchLatency {
 		i.batchSize = max(i.batchSize/2, maxSize/batchSizeRatio)
-	} else {
+	} else if i.refill.recovery.IsVotingEarly() { // Until then the batches pass through the journal, which never shrinks.
 		i.batchSize = min(2*i.batchSize, maxSize)
 	}
 }

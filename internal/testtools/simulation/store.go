@@ -205,7 +205,7 @@ func (s *store) Put(key storage.Key, fingerprint uint64, value []byte) storage.P
 	if len(s.records) >= maxRecordCount {
 		reportViolation("progress", "%s has written more than %d records", s.process, maxRecordCount)
 	}
-	s.records = append(s.records, logRecord{storage.Summary{Key: key, Fingerprint: fingerprint, Position: s.end}, bytes.Clone(value), s.hash, false})
+	s.records = append(s.records, logRecord{Summary: storage.Summary{Key: key, Fingerprint: fingerprint, Position: s.end}, value: bytes.Clone(value), previousHash: s.hash})
 	s.hash = xxhash.Sum64(value) ^ (s.hash+key.Round+uint64(key.Space))*hashMultiplier
 	s.end += storage.Position(recordHeaderSize + len(value))
 	clear(s.buffer)

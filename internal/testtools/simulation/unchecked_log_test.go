@@ -216,7 +216,7 @@ func TestUnvouchedDiskWithAnEntryThatWasNeverChosenIsSetAside(t *testing.T) {
 			Data:         codec.Append(nil, &registry.Entry{Updates: []authority.Signed{meshAuthority.Sign(buildScenarioEpoch(2))}}),
 		})
 		summary := storage.Summary{Key: storage.Key{Space: host.SpaceRegistryLog, Round: expectedSize}, Position: content.end}
-		content.records = append(slices.Clip(content.records), logRecord{summary, entry, content.hash})
+		content.records = append(slices.Clip(content.records), logRecord{Summary: summary, value: entry, previousHash: content.hash})
 		content.end, content.hash = content.end+storage.Position(recordHeaderSize+len(entry)), content.hash+1
 		s.isOperatorAbsent, s.restores.isForkExpected = true, true
 		n.restartFrom(content)

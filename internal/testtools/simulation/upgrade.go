@@ -70,7 +70,7 @@ func (p *process) downgradeNode(anchors ...wire.Progress) earlierState {
 
 // appendValue writes to the disk of a stopped node.
 func (d *disk) appendValue(key storage.Key, value codec.Value) {
-	added := logRecord{storage.Summary{Key: key, Position: d.end}, codec.Append(nil, value), d.hash}
+	added := logRecord{Summary: storage.Summary{Key: key, Position: d.end}, value: codec.Append(nil, value), previousHash: d.hash}
 	d.records, d.end, d.hash = append(slices.Clip(d.records), added), d.end+storage.Position(recordHeaderSize+len(added.value)), d.hash+1
 }
 
