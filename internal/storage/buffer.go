@@ -3,6 +3,7 @@ package storage
 import (
 	"slices"
 	"sort"
+	"sync"
 	"time"
 )
 
@@ -60,23 +61,28 @@ func (b *logBuffer) addRecord(key Key, fingerprint uint64, value []byte, written
 // isFull reports whether pages are evicted before their retention time ends.
 func (b *logBuffer) isFull() bool { return len(b.pages) >= maxRetainedPageCount }
 
-// evictPages evicts the expired pages, and returns the memory of one of them, or nil.
-func (b *logBuffer) evictPages(now time.Time, writtenEnd Position) (data []byte) {
+// idlePages has the memory of evicted pages. A large batch evicts many at once, and needs as many.
+var idlePages = sync.Pool{New: func() any { return new([pageSize]byte) }}
+
+// evictPages evicts the expired pages.
+func (b *logBuffer) evictPages(now time.Time, writtenEnd Position) {
 	for len(b.pages) > 1 && b.pages[0].getEnd() <= writtenEnd &&
 		(b.isFull() || cap(b.pages[0].data) > pageSize || now.Sub(b.pages[1].created) >= b.retention) {
-		data = b.pages[0].data[:0]
+		if data := b.pages[0].data; cap(data) == pageSize {
+			idlePages.Put((*[pageSize]byte)(data[:pageSize]))
+		}
 		b.pages = slices.Delete(b.pages, 0, 1)
 	}
-	return data
 }
 
-// addPage reuses the memory of an expired page if it can.
 func (b *logBuffer) addPage(start Position, capacity int, writtenEnd Position) {
 	now := time.Now()
-	data := b.evictPages(now, writtenEnd)
-	capacity = max(capacity, pageSize)
-	if cap(data) != capacity {
+	b.evictPages(now, writtenEnd)
+	var data []byte
+	if capacity > pageSize {
 		data = make([]byte, 0, capacity)
+	} else {
+		data = idlePages.Get().(*[pageSize]byte)[:0]
 	}
 	b.pages = append(b.pages, page{extent{start, data}, now})
 }

@@ -32,6 +32,7 @@ func (s *Store) ReadRange(from, to Position, visit func(Record)) (next Position,
 		err = reader.seekRecord(source, next)
 		for err == nil && reader.position < to {
 			var found record
+			reader.readSize = int(min(to-reader.position+2*recordSizeEstimate, sequentialReadSize))
 			if found, err = reader.readNext(); err == nil && next <= found.position && found.position < to {
 				visit(Record{Key: found.getKey(), Fingerprint: found.fingerprint, Value: found.value})
 				next = found.position + 1
@@ -53,7 +54,7 @@ func (s *Store) ReadRange(from, to Position, visit func(Record)) (next Position,
 // It searches backward, so that the reader meets any damage after position instead of skipping it.
 func (r *segmentReader) seekRecord(source segment, position Position) error {
 	for distance := Position(2 * recordSizeEstimate); source.base+distance < position; distance *= 2 {
-		r.reset(source, position-distance, sequentialReadSize)
+		r.reset(source, position-distance, int(min(2*distance, sequentialReadSize)))
 		for r.skipHole(); r.position <= position; r.skipHole() {
 			if found, isValid, err := r.probeRecord(); isValid || err != nil {
 				r.position = found.position

@@ -90,8 +90,8 @@ var DefaultRefillLimits = RefillLimits{MinLogSize: 8 << 20, RangeSizeUnit: maxRa
 // Refills (refill.go).
 const (
 	// maxOpenRangeReads of maxRangeSize sustain 600 MB/s over a round trip of 10 ms, and fit a link's send queue.
-	maxOpenRangeReads = 8
-	maxRangeSize      = 1 << 20
+	maxOpenRangeReads = 64
+	maxRangeSize      = 128 << 10
 	// maxUnsyncedBatchCount lets the loop prepare a batch while the disk writes the previous one.
 	maxUnsyncedBatchCount = 2
 	// A batch shrinks, by up to batchSizeRatio, while its write takes longer than maxBatchLatency.
