@@ -49,6 +49,9 @@ func (r *Recovery) GetStatus() Status {
 		status.NeedsResume = true
 	case r.run.isFencing:
 		status.WaitingFor = "records from " + r.listOwners(r.host.Group, r.run.peers&^r.getCopied())
+		if importedSize, totalSize := r.records.GetRefillProgress(); totalSize > 0 {
+			status.WaitingFor += fmt.Sprintf(" (imported %d%% of %d MB)", 100*importedSize/totalSize, totalSize/1e6)
+		}
 	case r.needsRestore():
 		status.WaitingFor, status.NeedsRestore = r.describeLoss(), true
 	case r.log.HasWithheldTail() && r.judgeAnchor() == quorum.Trusted:

@@ -7,7 +7,6 @@ func init() {
 		rounds   = "protocol/replica/roundscan.go"
 		keyCopy  = "protocol/replica/keycopy.go"
 		merge    = "protocol/replica/merge.go"
-		refill   = "protocol/replica/refill.go"
 	)
 	mutants = append(mutants,
 		mutant{"early: the highest round counts as new", []edit{{keys, "key.Round > highest", "key.Round >= highest"}}},
@@ -34,7 +33,5 @@ func init() {
 		mutant{"early: a vote with a successor's incarnation", []edit{{recovery, "r.getHighestIncarnation() <= a.incarnation && ", ""}}},
 		mutant{"early: endorsements take their vector later", []edit{{merge, "h.Active && reply.Endorsed", "reply.Endorsed"}}},
 		mutant{"early: votes outlast the disk's trust", []edit{{"protocol/recovery/trust.go", "r.endEarlyVotes()", ""}}},
-		mutant{"early: a refill hides the votes", []edit{{refill, "s.sources != nil && !s.isJoiningSource", "false"}}},
-		mutant{"early: a copy ends before the rewritten votes", []edit{{"protocol/replica/source.go", ", r.refill.rewriteEnd)", ")"}}},
 	)
 }

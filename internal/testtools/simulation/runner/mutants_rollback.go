@@ -20,7 +20,6 @@ func init() {
 			{"protocol/recovery/loss.go", "r.findLoss(), r.run.earlierLoss", "r.findLoss(), r.findLoss()"},
 		}},
 		mutant{"recovery: only the first page of proofs", []edit{{"protocol/recovery/proofpages.go", "end < len(list.proofs)", "false"}}},
-		mutant{"refill: skipped by a peer that lacks its sources", []edit{{"protocol/replica/compare.go", "r.hasJoinedSources(&m.Refill)", "true"}}},
 		mutant{"snapshot: a ballot from before the snapshot", []edit{{"protocol/registrylog/proposer.go", "p.incarnation != incarnation", "false"}}},
 		mutant{"snapshot: no reports returned on a new connection", []edit{{disruption, "[peer.Node]; hasReport", "[peer.Node]; hasReport && false"}}},
 		mutant{"snapshot: no query after a reconnection", []edit{{disruption, "if r.isAwaitingWitnesses() {", "if false {"}}},
@@ -38,7 +37,6 @@ func init() {
 			{disruption, "r.records.ForgetBoots(0)", ""},
 			{"protocol/replica/source.go", "r.resolveCursor(served)", "r.resolveCursor(m.From)"},
 		}},
-		mutant{"snapshot: a refill's source in reused positions", []edit{{disruption, "r.records.ForgetBoots(0)", ""}}},
 		mutant{"snapshot: a cursor that the process has not served is no signal", []edit{{"protocol/replica/source.go", "served != m.From && served.Boot == r.boot {", "served.Boot == r.boot {\nserved = m.From\n} else if false {"}}},
 		mutant{"snapshot: a restart hides cursors into reused positions", []edit{{"protocol/replica/source.go", "r.resolveCursor(served)", "r.resolveCursor(m.From)"}}},
 	)

@@ -1,0 +1,29 @@
+package main
+
+func init() {
+	const (
+		refill   = "protocol/replica/refill.go"
+		importer = "protocol/replica/importer.go"
+		exporter = "protocol/replica/exporter.go"
+		source   = "protocol/replica/source.go"
+		copier   = "protocol/replica/copier.go"
+	)
+	mutants = append(mutants,
+		mutant{"refill: skipped by a peer that does not cover its export", []edit{{source, "slices.Contains(skipped, wire.ExportID(summary.Key.Round))", "!slices.Contains(skipped, 0)"}}},
+		mutant{"refill: a skipped batch hides the next records", []edit{{source, "min(end, to), batchGapStepCount", "min(max(from, end), to), batchGapStepCount"}}},
+		mutant{"refill: an import replaces an early vote", []edit{{refill, "running.ownKeys.addKey(key)", ""}}},
+		mutant{"refill: a restart forgets the early votes", []edit{{importer, "i.ownKeys.addFilter(scanned)", ""}}},
+		mutant{"refill: a range without its horizon", []edit{{exporter, " || !e.hasServed(slot, m.Horizon)", ""}}},
+		mutant{"refill: a scan without its horizon", []edit{{source, "!r.hasServed(slot, m.Horizon)", "false"}}},
+		mutant{"refill: a horizon without relocations", []edit{{exporter, "horizon.Position = max(horizon.Position, e.host.Store.GetRelocationEnd())", ""}}},
+		mutant{"refill: only the source is copied", []edit{{refill, "scan.From, scan.Reader = s.export.Copied[slot], uint8(s.slot)", "scan.From = wire.Cursor{Boot: 1}\ns.cursors.copied[slot] = scan.To\nscan.Limit = 0"}}},
+		mutant{"refill: one reply covers an export", []edit{{copier, "s.covered = s.covered.intersect(header.Covered)", ""}}},
+		mutant{"refill: coverage outlasts a salvage", []edit{{"protocol/replica/replica.go", "r.forgetCoverage()", ""}}},
+		mutant{"refill: an inherited cursor counts as the sender's", []edit{{source, "int(m.Reader)", "slot"}}},
+	)
+	progressMutants = append(progressMutants,
+		mutant{"refill: no cursor is inherited", []edit{{refill, "case s.isCovered() && ", "case false && "}}},
+		mutant{"refill: a copy passes on no coverage", []edit{{copier, "r.addCovered(s.covered...)", ""}}},
+		mutant{"refill: an endless wait for the source", []edit{{refill, `s.abandonRefill("the source does not answer")`, ""}}},
+	)
+}
