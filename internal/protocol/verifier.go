@@ -53,6 +53,8 @@ type Config struct {
 	RequiredRestoreID uint64
 	// RefillLimits is zero except in the simulator, whose logs are short.
 	RefillLimits replica.RefillLimits
+	// MemoryAnchor is that of the failed verifier which this one replaces within a process, or zero.
+	MemoryAnchor recovery.MemoryAnchor
 }
 
 // Verifier is one start of a node.
@@ -113,7 +115,7 @@ func (v *Verifier) loadOwnStore(config Config) *recovery.Disk {
 	if adoption != nil {
 		adoption.CheckRecords()
 	}
-	disk := recovery.JudgeDisk(v.Host)
+	disk := recovery.JudgeDisk(v.Host, config.MemoryAnchor)
 	v.SaveFormat()
 	v.SaveIdentity()
 	v.Log.FinishLoading(config.InheritedProofs)
