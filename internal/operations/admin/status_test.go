@@ -35,8 +35,9 @@ func TestEarlyVoterDoesNotMakeAPeerSafeToStop(t *testing.T) {
 	for node := range topology.NodeID(5) {
 		owners = append(owners, statusReply{node: node, response: &qcmeshv1.GetStatusResponse{Ready: node < 3, VotesEarly: node == 3}})
 	}
+	owners[3].response.WaitingFor = "records from node-1 (imported 40% of 900 MB); it already votes, but its disk is incomplete"
 	require.Equal(t, "stop check", observer.checkPeersSuffice(0, owners), StopCheck{
-		Node: "node-0", Reason: "2 other owners of group 0 are ready, and 3 are required (not ready: node-3 votes from an incomplete disk, node-4)",
+		Node: "node-0", Reason: "2 other owners of group 0 are ready, and 3 are required (not ready: node-3 waits for " + owners[3].response.WaitingFor + ", node-4)",
 	})
 }
 

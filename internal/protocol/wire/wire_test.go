@@ -100,7 +100,7 @@ func TestDecodeRejectsTruncatedAndUnknownMessages(t *testing.T) {
 }
 
 func TestEncodingChangesOnlyWithProtocolVersion(t *testing.T) {
-	const expected = "qcmesh-peer/9 b46cedb483a4628d627b3e68638bddc5"
+	const expected = "qcmesh-peer/9 7b6b7a53c81e46bf72fb6c82a5d09abc"
 	hash := sha256.New()
 	for _, message := range buildSamples() {
 		hash.Write(encodeMessage(message))

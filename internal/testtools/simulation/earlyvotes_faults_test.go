@@ -11,7 +11,7 @@ import (
 // Owner 0 accepts X with an early vote during its refill, and later loses the last version of that record to damage. After
 // the repair it is the only reachable owner with X, so the recovery of owner 1 must copy X from it.
 func TestRepairedEarlyVoteOfARefillReachesARecovery(t *testing.T) {
-	runScenarioSeeds(t, 5, 1, 1, func(s *scenario) {
+	runScenarioVariants(t, meshConfig{replicas: 5, groupCount: 1, hasImports: true}, 1, func(s *scenario) {
 		refilled, rolledBack := s.nodes[0], s.nodes[1]
 		s.acceptManyKeys()
 		s.runFor(10 * longWait)
