@@ -74,7 +74,7 @@ func (r *Replica) handleRepair(from host.Peer, slot int, m *wire.Repair) {
 	// An orphan may be of another epoch.
 	keys := slices.DeleteFunc(slices.Clone(m.Keys), func(key storage.Key) bool { return key.Space >= r.host.Registry.EpochCount() })
 	reply := new(wire.RepairReply)
-	r.serveCopy(from, &r.servedFetchCounts[slot], 1, reply, &reply.CopyHeader, func(*pacing.Pacer) error {
+	r.serveCopy(host.WorkCopy, from, &r.servedFetchCounts[slot], 1, reply, &reply.CopyHeader, func(*pacing.Pacer) error {
 		for _, key := range keys {
 			value, err := r.host.Store.GetCopy(key)
 			if err != nil {

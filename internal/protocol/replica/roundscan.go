@@ -64,7 +64,8 @@ func (r *Replica) handleRoundScan(from host.Peer, slot int, m *wire.RoundScan) {
 		return
 	}
 	reply := &wire.RoundScanReply{CopyHeader: wire.CopyHeader{ID: m.ID}, First: m.First}
-	r.serveCopy(from, &r.servedRoundScanCounts[slot], 1, reply, &reply.CopyHeader, func(*pacing.Pacer) error {
+	// Votes wait for this reply, so it does not queue behind the copies.
+	r.serveCopy(host.WorkDisk, from, &r.servedRoundScanCounts[slot], 1, reply, &reply.CopyHeader, func(*pacing.Pacer) error {
 		summaries, err := r.host.Store.ListSpaces(m.First, m.Last)
 		if len(summaries) > maxRoundPageLength {
 			summaries = summaries[len(summaries)-maxRoundPageLength:]

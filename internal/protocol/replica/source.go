@@ -28,7 +28,7 @@ func (r *Replica) handleScan(from host.Peer, slot int, m *wire.Scan) {
 	}
 	r.recordServedCursor(slot, m.To)
 	reply := &wire.ScanReply{CopyHeader: wire.CopyHeader{ID: m.ID}}
-	r.serveCopy(from, &r.servedScanCounts[slot], 1, reply, &reply.CopyHeader, func(job *pacing.Pacer) (err error) {
+	r.serveCopy(host.WorkCopy, from, &r.servedScanCounts[slot], 1, reply, &reply.CopyHeader, func(job *pacing.Pacer) (err error) {
 		reply.Summaries, reply.Next, err = scanInSteps(r.host.Store, job, reuse.Reset(r.sentSummaries[slot]), start, m.To.Position, int(m.Limit), m.Covered)
 		r.sentSummaries[slot] = reply.Summaries
 		return err
@@ -63,7 +63,7 @@ func (r *Replica) handleFetch(from host.Peer, slot int, m *wire.Fetch) {
 		return
 	}
 	reply := &wire.FetchReply{CopyHeader: wire.CopyHeader{ID: m.ID}, Records: make([]wire.StoredRecord, 0, len(m.Positions))}
-	r.serveCopy(from, &r.servedFetchCounts[slot], maxOpenFetches, reply, &reply.CopyHeader, func(job *pacing.Pacer) error {
+	r.serveCopy(host.WorkCopy, from, &r.servedFetchCounts[slot], maxOpenFetches, reply, &reply.CopyHeader, func(job *pacing.Pacer) error {
 		return r.host.Store.ReadRecords(m.Positions, func(key storage.Key, value []byte) {
 			// After a revert of this process's memory, a position that it has listed may hold metadata.
 			if key.Space < host.FirstMetadataSpace {
@@ -84,7 +84,7 @@ func (r *Replica) getCopyPacing() pacing.Policy {
 
 // serveCopy fills reply off the event loop and sends it. The limits on a peer's
 // open scans and fetches cap the share of the disk that copies take.
-func (r *Replica) serveCopy(from host.Peer, openCount *int, limit int, reply wire.Message, header *wire.CopyHeader, read func(*pacing.Pacer) error) {
+func (r *Replica) serveCopy(kind host.WorkKind, from host.Peer, openCount *int, limit int, reply wire.Message, header *wire.CopyHeader, read func(*pacing.Pacer) error) {
 	h := r.host
 	if *openCount >= limit {
 		return
@@ -92,7 +92,7 @@ func (r *Replica) serveCopy(from host.Peer, openCount *int, limit int, reply wir
 	*openCount++
 	var err error
 	policy := r.getCopyPacing()
-	h.Environment.Offload(host.WorkCopy, func() { err = read(policy.StartJob()) }, func() {
+	h.Environment.Offload(kind, func() { err = read(policy.StartJob()) }, func() {
 		*openCount--
 		if err != nil {
 			h.Fail(fmt.Errorf("read the log for %s: %w", from.Node, err))
