@@ -50,13 +50,14 @@ const (
 	SpaceReplica
 	SpaceAcceptor
 	SpaceAddressBook
-	SpaceRegistryLog // Round is the entry's index
-	SpaceProofs      // Round counts the proofs that this node found
-	SpaceSnapshot    // the registry's state, which follows from SpaceRegistryLog
-	SpacePlacements  // Round is the index of the entry that registered the epochs
-	SpaceOrphans     // keys of salvaged records whose epochs the registry log lacks
-	SpaceStatements  // recent statements that have no record
-	SpaceRefill
+	SpaceRegistryLog     // Round is the entry's index
+	SpaceProofs          // Round counts the proofs that this node found
+	SpaceSnapshot        // the registry's state, which follows from SpaceRegistryLog
+	SpacePlacements      // Round is the index of the entry that registered the epochs
+	SpaceOrphans         // keys of salvaged records whose epochs the registry log lacks
+	SpaceStatements      // recent statements that have no record
+	SpaceForgers         // identities that have sent an invalid signature as prechecked
+	SpaceRefill          // the progress of a refill, and the exports that the store covers
 	SpaceImportedBatches // Round is an export's ID; see PutBatch
 
 	// FirstMetadataSpace leaves room for later kinds of metadata.
@@ -67,7 +68,7 @@ const (
 // values and a second layout of registry entries, so a store of version 1 needs no conversion.
 // Version 3 adds the signer sets of marks, the table of disputes, the list of lost records, peers' revocations and SpaceStatements.
 // Version 4 moves the replica's state to a new key, with its trust and without reports.
-// Version 5 adds refills from an export, and unverified records.
+// Version 5 adds unverified records, SpaceForgers and refills from an export.
 const formatVersion format = 5
 
 type format uint32
