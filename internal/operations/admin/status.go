@@ -374,7 +374,7 @@ func (o *Observer) checkPeersSuffice(id topology.NodeID, owners []statusReply, a
 	for _, peer := range peers {
 		switch {
 		case peer.response.GetVotesEarly():
-			unready = append(unready, peer.node.String()+" votes from an incomplete disk")
+			unready = append(unready, peer.node.String()+" waits for "+peer.response.GetWaitingFor())
 		case !peer.response.GetReady():
 			unready = append(unready, peer.node.String())
 		case !slices.Contains(connected, peer.node):
