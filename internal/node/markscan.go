@@ -30,7 +30,9 @@ type markScan struct {
 	markSelector
 	authenticator *scanAuthenticator
 	job           pacing.Pacer
-	values        []byte
+	// These are the memory of readRecordsOfPeriod.
+	values  []byte
+	scanned []scannedRecord
 }
 
 func (s *server) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksRequest) (*qcmeshv1.ScanMarksResponse, error) {
@@ -205,37 +207,39 @@ func (m *markScan) readMarks(summaries []storage.Summary) (*qcmeshv1.ScanMarksRe
 		})
 		m.addRecord(page, key, stored)
 	}
-	unverified := scanned[:0]
-	for _, next := range scanned {
-		if next.stored.IsUnverified {
-			unverified = append(unverified, next)
+	unverifiedCount := 0
+	for index := range scanned {
+		if next := &scanned[index]; next.stored.IsUnverified {
+			*next, scanned[unverifiedCount] = scanned[unverifiedCount], *next
+			unverifiedCount++
 		} else {
 			addRecord(next.key, &next.stored.Record)
 		}
 	}
-	return page, m.authenticator.visitAuthentic(unverified, addRecord)
+	return page, m.authenticator.visitAuthentic(scanned[:unverifiedCount], addRecord)
 }
 
 // readRecordsOfPeriod returns those records of summaries that have a mark in the selector's period. They are valid until the next call.
-func (m *markScan) readRecordsOfPeriod(summaries []storage.Summary) (scanned []scannedRecord, err error) {
+func (m *markScan) readRecordsOfPeriod(summaries []storage.Summary) ([]scannedRecord, error) {
 	positions := make([]storage.Position, len(summaries))
 	for index, summary := range summaries {
 		positions[index] = summary.Position
 	}
 	var decodeErr error
-	var stored record.Stored
-	m.values = m.values[:0]
-	err = m.store.ReadRecords(positions, func(key storage.Key, value []byte) {
-		start := len(m.values)
-		m.values = append(m.values, value...)
-		if decodeErr = cmp.Or(decodeErr, codec.Decode(m.values[start:], &stored)); m.getPeriod().Overlaps(host.GetMarkPeriod(&stored.Record)) {
-			scanned, stored = append(scanned, scannedRecord{key, stored}), record.Stored{}
+	var coder codec.Coder
+	count := 0
+	m.values, m.scanned = m.values[:0], slices.Grow(m.scanned[:0], len(summaries))[:len(summaries)]
+	err := m.store.ReadRecords(positions, func(key storage.Key, value []byte) {
+		next, start := &m.scanned[count], len(m.values)
+		next.key, m.values = key, append(m.values, value...)
+		if decodeErr = cmp.Or(decodeErr, coder.Decode(m.values[start:], &next.stored)); m.getPeriod().Overlaps(host.GetMarkPeriod(&next.stored.Record)) {
+			count++
 		} else {
 			m.values = m.values[:start]
 		}
 		m.job.RecordStep()
 	})
-	return scanned, errors.Join(err, decodeErr)
+	return m.scanned[:count], errors.Join(err, decodeErr)
 }
 
 // readLaterVoidMarks returns the void marks in the latest version of a record, unless that is the scanned one.

@@ -20,7 +20,7 @@ import (
 // recordsPerCheck fills the lanes of a batch, which then takes about as long as a job may run between pauses.
 const recordsPerCheck = 12
 
-// scannedRecord is an unverified value that a scan has read.
+// scannedRecord is a value that a scan has read.
 type scannedRecord struct {
 	key    storage.Key
 	stored record.Stored

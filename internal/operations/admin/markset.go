@@ -18,16 +18,46 @@ import (
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
-// markPartitionCount keeps a partition of a busy group's day, 30 million keys, near 150 MiB.
-const markPartitionCount = 128
+const (
+	// markPartitionCount keeps a partition of a busy group's day, 30 million keys, near 150 MiB.
+	markPartitionCount = 128
+	// maxBufferedMarkCount covers several pages, so that most marks are joined with the other owners' before they are written.
+	maxBufferedMarkCount = 32 << 10
+	partitionBufferSize  = 32 << 10
+)
 
-// markSet joins the marks that several owners have for one digest. They need not fit
-// in memory: it partitions them by key into temporary files, and joins one file at a time.
+// markSet joins the marks that several owners have for one digest. They need not fit in memory: beyond
+// maxBufferedMarkCount, it partitions them by key into temporary files, and joins one file at a time.
 type markSet struct {
 	directory  string
+	buffered   joinedMarks
 	partitions [markPartitionCount]*markPartition
+	hasFiles   bool
 	// err is the first failure of add.
 	err error
+}
+
+// joinedMarks has one mark per digest, with the earliest time and client, and all members and signatures.
+type joinedMarks map[markID]*qcmeshv1.EpochMark
+
+func (j joinedMarks) add(mark *qcmeshv1.EpochMark) error {
+	if expected := bitset.Set(mark.SignerBits).Count() * ed25519.SignatureSize; len(mark.Signatures) != expected {
+		return fmt.Errorf("the mark of round %d has %d bytes of signatures, expected %d", mark.Round, len(mark.Signatures), expected)
+	}
+	joinSignatures(mark, j[getMarkID(mark)])
+	joinMark(j, mark)
+	return nil
+}
+
+func (j joinedMarks) visitInOrder(visit func(*qcmeshv1.EpochMark) error) error {
+	for _, id := range slices.SortedFunc(maps.Keys(j), func(a, b markID) int {
+		return cmp.Or(cmp.Compare(a.epochID, b.epochID), cmp.Compare(a.round, b.round), cmp.Compare(a.digest, b.digest))
+	}) {
+		if err := visit(j[id]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 type markPartition struct {
@@ -48,6 +78,25 @@ func (s *markSet) addPage(_ int, page *qcmeshv1.ScanMarksResponse) {
 }
 
 func (s *markSet) add(mark *qcmeshv1.EpochMark) {
+	if s.buffered == nil {
+		s.buffered = joinedMarks{}
+	}
+	if s.err == nil {
+		s.err = s.buffered.add(mark)
+	}
+	if len(s.buffered) >= maxBufferedMarkCount {
+		s.writeBuffered()
+	}
+}
+
+func (s *markSet) writeBuffered() {
+	for _, mark := range s.buffered {
+		s.writeMark(mark)
+	}
+	s.buffered, s.hasFiles = nil, true
+}
+
+func (s *markSet) writeMark(mark *qcmeshv1.EpochMark) {
 	// Fibonacci hashing also spreads rounds that are multiples of the partition count.
 	index := (mark.Round + uint64(mark.EpochId)<<32) * 0x9e3779b97f4a7c15 >> 32 % markPartitionCount
 	if s.err == nil && s.partitions[index] == nil {
@@ -64,12 +113,15 @@ func createMarkPartition(directory string) (*markPartition, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &markPartition{file, bufio.NewWriter(file)}, os.Remove(file.Name())
+	return &markPartition{file, bufio.NewWriterSize(file, partitionBufferSize)}, os.Remove(file.Name())
 }
 
 // visitJoined calls visit once per digest, with the earliest time and client, and all members and signatures.
 func (s *markSet) visitJoined(visit func(*qcmeshv1.EpochMark) error) error {
-	if s.err != nil {
+	if s.err == nil && !s.hasFiles {
+		return s.buffered.visitInOrder(visit)
+	}
+	if s.writeBuffered(); s.err != nil {
 		return s.err
 	}
 	for _, partition := range s.partitions {
@@ -77,40 +129,34 @@ func (s *markSet) visitJoined(visit func(*qcmeshv1.EpochMark) error) error {
 			continue
 		}
 		joined, err := partition.readJoined()
+		if err == nil {
+			err = joined.visitInOrder(visit)
+		}
 		if err != nil {
 			return err
-		}
-		for _, id := range slices.SortedFunc(maps.Keys(joined), func(a, b markID) int {
-			return cmp.Or(cmp.Compare(a.epochID, b.epochID), cmp.Compare(a.round, b.round), cmp.Compare(a.digest, b.digest))
-		}) {
-			if err := visit(joined[id]); err != nil {
-				return err
-			}
 		}
 	}
 	return nil
 }
 
-func (p *markPartition) readJoined() (map[markID]*qcmeshv1.EpochMark, error) {
+func (p *markPartition) readJoined() (joinedMarks, error) {
 	if err := p.writer.Flush(); err != nil {
 		return nil, err
 	}
 	if _, err := p.file.Seek(0, io.SeekStart); err != nil {
 		return nil, err
 	}
-	joined := map[markID]*qcmeshv1.EpochMark{}
-	for reader := bufio.NewReader(p.file); ; {
+	joined := joinedMarks{}
+	for reader := bufio.NewReaderSize(p.file, partitionBufferSize); ; {
 		mark := new(qcmeshv1.EpochMark)
 		if err := protodelim.UnmarshalFrom(reader, mark); errors.Is(err, io.EOF) {
 			return joined, nil
 		} else if err != nil {
 			return nil, err
 		}
-		if expected := bitset.Set(mark.SignerBits).Count() * ed25519.SignatureSize; len(mark.Signatures) != expected {
-			return nil, fmt.Errorf("the mark of round %d has %d bytes of signatures, expected %d", mark.Round, len(mark.Signatures), expected)
+		if err := joined.add(mark); err != nil {
+			return nil, err
 		}
-		joinSignatures(mark, joined[getMarkID(mark)])
-		joinMark(joined, mark)
 	}
 }
 
