@@ -27,6 +27,7 @@ type tailSummary struct {
 	mutex      sync.Mutex
 	start, end Position
 	spaces     spaceSummaries // nil if invalid.
+	rounds     roundBoundsSet
 }
 
 // ListSpaces returns, in ascending order, the spaces from first through last that have unpruned keys, in a state that
@@ -64,10 +65,11 @@ func (s *Store) extendTailSummary() (*manifest, error) {
 			continue // The runs may lack a record that is now after durable.
 		}
 		if tail.spaces == nil || tail.start != current.checkpoint {
-			tail.start, tail.end, tail.spaces = current.checkpoint, current.checkpoint, spaceSummaries{}
+			tail.start, tail.end, tail.spaces, tail.rounds = current.checkpoint, current.checkpoint, spaceSummaries{}, roundBoundsSet{}
 		}
 		err := current.visitLog(tail.end, durable, func(next record) error {
 			tail.spaces.add(SpaceSummary{next.space, next.round, s.options.GetTimes(next.getKey(), next.value)})
+			tail.rounds.getBounds(next.space).AddRound(next.round)
 			return step()
 		})
 		if err == nil {

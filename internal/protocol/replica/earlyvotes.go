@@ -11,8 +11,9 @@ import (
 // rounds of enough fenced peers (roundscan.go), and those that it has copied from enough of them (keycopy.go).
 // A key stays in the set if those peers fail.
 type earlyKeys struct {
-	// highestRounds has, by space, the highest round that any peer has listed. It is final from firstSpace on.
+	// highestRounds has, by space, the highest round that any peer has listed, apart from outliers. Both are final from firstSpace on.
 	highestRounds map[uint32]uint64
+	outliers      map[storage.Key]bool
 	firstSpace    uint32
 	scans         [topology.MaxReplicas]roundScan
 
@@ -25,14 +26,14 @@ type earlyKeys struct {
 
 func newEarlyKeys() *earlyKeys {
 	return &earlyKeys{
-		highestRounds: make(map[uint32]uint64), firstSpace: host.FirstMetadataSpace,
+		highestRounds: make(map[uint32]uint64), outliers: make(map[storage.Key]bool), firstSpace: host.FirstMetadataSpace,
 		copied: make(map[storage.Key]bool), copies: make(map[storage.Key]*keyCopy),
 	}
 }
 
 func (e *earlyKeys) hasKey(key storage.Key) bool {
 	highest, hasRecords := e.highestRounds[key.Space]
-	return key.Space >= e.firstSpace && (!hasRecords || key.Round > highest) || e.copied[key] || e.earlierCopied[key]
+	return key.Space >= e.firstSpace && (!hasRecords || key.Round > highest) && !e.outliers[key] || e.copied[key] || e.earlierCopied[key]
 }
 
 func (e *earlyKeys) addCopiedKey(key storage.Key) {

@@ -66,13 +66,16 @@ func (r *Replica) handleRoundScan(from host.Peer, slot int, m *wire.RoundScan) {
 	reply := &wire.RoundScanReply{CopyHeader: wire.CopyHeader{ID: m.ID}, First: m.First}
 	// Votes wait for this reply, so it does not queue behind the copies.
 	r.serveCopy(host.WorkDisk, from, &r.servedRoundScanCounts[slot], 1, reply, &reply.CopyHeader, func(*pacing.Pacer) error {
-		summaries, err := r.host.Store.ListSpaces(m.First, m.Last)
+		summaries, err := r.host.Store.ListRoundBounds(m.First, m.Last)
 		if len(summaries) > maxRoundPageLength {
 			summaries = summaries[len(summaries)-maxRoundPageLength:]
 			reply.First = summaries[0].Space
 		}
 		for _, summary := range summaries {
-			reply.Highest = append(reply.Highest, storage.Key{Space: summary.Space, Round: summary.HighestRound})
+			reply.Highest = append(reply.Highest, storage.Key{Space: summary.Space, Round: summary.Highest})
+			for _, round := range summary.Outliers {
+				reply.Outliers = append(reply.Outliers, storage.Key{Space: summary.Space, Round: round})
+			}
 		}
 		return err
 	})
@@ -86,6 +89,11 @@ func (r *Replica) handleRoundScanReply(slot int, m *wire.RoundScanReply) {
 	for _, highest := range m.Highest {
 		if highest.Space < e.firstSpace {
 			e.highestRounds[highest.Space] = max(e.highestRounds[highest.Space], highest.Round)
+		}
+	}
+	for _, outlier := range m.Outliers {
+		if outlier.Space < e.firstSpace {
+			e.outliers[outlier] = true
 		}
 	}
 	s := &e.scans[slot]

@@ -26,8 +26,8 @@ func (m *RoundScan) Code(c *codec.Coder) {
 type RoundScanReply struct {
 	CopyHeader
 	First uint32
-	// Highest has the highest key of each space with records.
-	Highest []locator.Key
+	// Highest has a key for each space with records. Only those in Outliers are above it.
+	Highest, Outliers []locator.Key
 }
 
 func (*RoundScanReply) Kind() Kind { return kindRoundScanReply }
@@ -36,6 +36,7 @@ func (m *RoundScanReply) Code(c *codec.Coder) {
 	m.CopyHeader.Code(c)
 	codec.Uint(c, &m.First)
 	codec.Slice(c, &m.Highest, codeKey)
+	codec.Slice(c, &m.Outliers, codeKey)
 }
 
 // KeyCopy asks the start named by Boot, which has answered the sender's Fence, for one value. It depends on the key's epoch.

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"math"
+	"slices"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -36,5 +38,33 @@ func TestRepairedEarlyVoteOfARefillReachesARecovery(t *testing.T) {
 		rolledBack.restartFrom(backup)
 		s.waitForRecovery(rolledBack)
 		s.submitTo(certificateY, s.selectNodes(1, 3, 4)...)
+	})
+}
+
+func TestEarlyVoteOnAnEnormousRoundCopiesTheKey(t *testing.T) {
+	runInGroupsOfFiveAndSix(t, func(s *scenario) {
+		refilling, x := s.nodes[0], buildXAt(math.MaxUint64)
+		s.requireReason(s.submitTo(x, s.nodes[:s.layout.Majority()]...), certificate.ReasonQuorumMet)
+		s.stallCopies(refilling)
+		refilling.restartFrom(emptyImage)
+		s.waitForEarlyVotes(refilling)
+		s.runFor(longWait)
+		s.submitTo(buildConflict(x), slices.Concat(s.nodes[:1], s.nodes[s.layout.Majority():])...)
+	})
+}
+
+func TestEnormousRoundHoldsNoNewKeyAfterTheSourcesFail(t *testing.T) {
+	runInGroupsOfFiveAndSix(t, func(s *scenario) {
+		refilling := s.nodes[0]
+		s.decideAll(certificateX, buildXAt(math.MaxUint64))
+		s.stallCopies(refilling)
+		refilling.restartFrom(emptyImage)
+		s.waitForEarlyVotes(refilling)
+		s.runFor(shortWait)
+		for _, n := range s.nodes[s.layout.Majority():] {
+			n.crash()
+		}
+		s.runFor(5 * longWait)
+		s.requireReason(s.submitTo(buildXAt(scenarioKey.Round+1), s.nodes...), certificate.ReasonQuorumMet)
 	})
 }

@@ -290,20 +290,23 @@ func (s *store) ReadRecords(positions []storage.Position, visit func(storage.Key
 	return nil
 }
 
-func (s *store) ListSpaces(first, last uint32) (summaries []storage.SpaceSummary, err error) {
+func (s *store) ListRoundBounds(first, last uint32) (list []storage.RoundBounds, err error) {
 	if s.isReadFailing {
 		return nil, errInjected
 	}
-	highest := make(map[uint32]uint64)
+	bySpace := make(map[uint32]storage.RoundBounds)
 	for _, stored := range s.records {
 		if key := stored.Key; first <= key.Space && key.Space <= last && stored.Position < s.process.disk.end && !s.pruned.Contains(key) {
-			highest[key.Space] = max(highest[key.Space], key.Round)
+			bounds := bySpace[key.Space]
+			bounds.Space = key.Space
+			bounds.AddRound(key.Round)
+			bySpace[key.Space] = bounds
 		}
 	}
-	for _, space := range slices.Sorted(maps.Keys(highest)) {
-		summaries = append(summaries, storage.SpaceSummary{Space: space, HighestRound: highest[space]})
+	for _, space := range slices.Sorted(maps.Keys(bySpace)) {
+		list = append(list, bySpace[space])
 	}
-	return summaries, nil
+	return list, nil
 }
 
 func (s *store) Prune(keys storage.KeySet) {

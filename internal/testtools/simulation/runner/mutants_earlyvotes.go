@@ -10,6 +10,7 @@ func init() {
 	)
 	mutants = append(mutants,
 		mutant{"early: the highest round counts as new", []edit{{keys, "key.Round > highest", "key.Round >= highest"}}},
+		mutant{"early: an outlier counts as new", []edit{{keys, " && !e.outliers[key]", ""}}},
 		mutant{"early: one peer's rounds suffice", []edit{{rounds, " && r.recovery.CanVoteAfterReading(e.selectListing(first))", ""}}},
 		mutant{"early: one page of rounds suffices", []edit{{rounds, "e.firstSpace = first", "e.firstSpace = 0"}}},
 		mutant{"early: one peer's record suffices", []edit{{keyCopy, "r.recovery.CanVoteAfterReading(open.joined)", "open.joined != 0"}}},
