@@ -13,11 +13,17 @@ func (s *Store) GetLogSize() uint64 {
 	return uint64(current.getLogSize() + max(s.GetEnd(), writtenEnd) - writtenEnd)
 }
 
-// ReadRange calls visit for each record that starts from from up to to, in log order, except those that pruning has
-// removed. to must be durable; otherwise both may be any positions. A value is valid only during the call.
+// IsIndexBehind reports whether so much of the log waits for a run that a PutBatch should wait too. It does no I/O.
+func (s *Store) IsIndexBehind() bool {
+	current := s.manifest.Load()
+	return current.segments.measureRange(current.checkpoint, s.getWrittenEnd()) > maxUnindexedReplayCount*s.options.limits.maxReplaySize
+}
+
+// ReadRange calls visit for each record that starts from from up to to, in log order, except those of pruned
+// keys. to must be durable; otherwise both may be any positions. A value is valid only during the call.
 // next is at least to, and no record starts between the two.
 func (s *Store) ReadRange(from, to Position, visit func(Record)) (next Position, err error) {
-	durable := s.getDurable()
+	durable, pruned := s.getDurable(), s.getPruned()
 	if to > durable {
 		return from, fmt.Errorf("storage: range ends at %d, expected at most the durable end %d", to, durable)
 	}
@@ -33,7 +39,7 @@ func (s *Store) ReadRange(from, to Position, visit func(Record)) (next Position,
 		for err == nil && reader.position < to {
 			var found record
 			reader.readSize = int(min(to-reader.position+2*recordSizeEstimate, sequentialReadSize))
-			if found, err = reader.readNext(); err == nil && next <= found.position && found.position < to {
+			if found, err = reader.readNext(); err == nil && next <= found.position && found.position < to && !pruned.Contains(found.getKey()) {
 				visit(Record{Key: found.getKey(), Fingerprint: found.fingerprint, Value: found.value})
 				next = found.position + 1
 			}
@@ -116,5 +122,9 @@ func (w *logWriter) commitWithoutJournal() error {
 	return nil
 }
 
-// batchPrefetchDistance is how many records ahead PutBatch prefetches the index.
-const batchPrefetchDistance = 8
+const (
+	// batchPrefetchDistance is how many records ahead PutBatch prefetches the index.
+	batchPrefetchDistance = 8
+	// maxUnindexedReplayCount times limits.maxReplaySize bounds the index in memory, and the replay after a crash.
+	maxUnindexedReplayCount = 4
+)

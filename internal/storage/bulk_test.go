@@ -117,7 +117,9 @@ func TestRangesHaveEachRecordOnce(t *testing.T) {
 		require.NoError(t, load.runLifecycle(store))
 		expected, err := store.scanRange(0, store.getDurable(), 100)
 		require.NoError(t, err)
-		expected = slices.DeleteFunc(expected, func(summary Summary) bool { return !store.manifest.Load().segments.hasRecord(summary.Position) })
+		expected = slices.DeleteFunc(expected, func(summary Summary) bool {
+			return !store.manifest.Load().segments.hasRecord(summary.Position) || load.pruned.Contains(summary.Key)
+		})
 		actual, err := store.readInRanges(load.random)
 		require.NoError(t, err)
 		if !slices.EqualFunc(actual, expected, func(found Record, summary Summary) bool {

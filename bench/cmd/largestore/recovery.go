@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	auditSampleCount = 20_000
-	detectionTimeout = 5 * time.Second
+	auditSampleCount       = 20_000
+	detectionTimeout       = 5 * time.Second
+	deletionSettleDuration = 2 * time.Second
 )
 
 // measureRecovery waits for measuredNode's next vote, and then until it has all records.
@@ -24,23 +25,27 @@ func (b *benchmark) measureRecovery(ctx context.Context, start time.Time) (strin
 	return fmt.Sprintf("first vote %.2f s, ready %.1f s", firstVote.Seconds(), time.Since(start).Seconds()), err
 }
 
-func (b *benchmark) startOnEmptyDisk() (time.Time, error) {
+// eraseMeasuredNode precedes the load, because the deletion stalls every node on the same file system.
+func (b *benchmark) eraseMeasuredNode(ctx context.Context) error {
 	b.GetProcess(measuredNode).Kill()
-	if !b.hasTargetDisk {
-		return time.Now(), errors.Join(os.RemoveAll(b.getDataDirectory()), b.Start(measuredNode))
-	}
 	directory := filepath.Join(b.targetDirectory, "store")
-	err := errors.Join(os.RemoveAll(b.getDataDirectory()), os.RemoveAll(directory), os.Mkdir(directory, 0o700), os.Symlink(directory, b.getDataDirectory()))
-	return time.Now(), errors.Join(err, b.Start(measuredNode))
+	err := errors.Join(os.RemoveAll(b.getDataDirectory()), os.RemoveAll(directory))
+	if b.hasTargetDisk {
+		err = errors.Join(err, os.Mkdir(directory, 0o700), os.Symlink(directory, b.getDataDirectory()))
+	}
+	return errors.Join(err, sleepFor(ctx, deletionSettleDuration))
 }
 
 func (b *benchmark) measureRefill(ctx context.Context) (string, error) {
-	start, err := b.startOnEmptyDisk()
-	if err != nil {
+	start := time.Now()
+	if err := b.Start(measuredNode); err != nil {
 		return "", err
 	}
 	figures, err := b.measureRecovery(ctx, start)
-	return figures + ", " + formatSpeed(readStoreSize(ctx, b.nodes[measuredNode]), time.Since(start)), err
+	duration := time.Since(start)
+	used, usageErr := b.readUsage()
+	return fmt.Sprintf("%s, %s, wrote %.0f MB, CPU %.1f s, RSS %.0f MB", figures, formatSpeed(readStoreSize(ctx, b.nodes[measuredNode]), duration),
+		used.writtenSize, used.cpuSeconds, used.residentSize), errors.Join(err, usageErr)
 }
 
 // measureGroupRestart kills all nodes, and times requests for new and old keys from their start.
@@ -81,8 +86,8 @@ func (b *benchmark) verifyDecision(ctx context.Context, d decision) error {
 
 // measureRestartDuringRefill restarts the group when a third of the store has been copied.
 func (b *benchmark) measureRestartDuringRefill(ctx context.Context) (string, error) {
-	fullSize := readStoreSize(ctx, b.nodes[measuredNode])
-	if _, err := b.startOnEmptyDisk(); err != nil {
+	fullSize := readStoreSize(ctx, b.nodes[0])
+	if err := b.Start(measuredNode); err != nil {
 		return "", err
 	}
 	if err := waitUntil(ctx, func() bool { return readStoreSize(ctx, b.nodes[measuredNode]) > fullSize/3 }); err != nil {

@@ -57,9 +57,9 @@ var steps = map[string]step{
 	"convert":        {run: (*benchmark).measureConversion},
 	"steady":         {run: (*benchmark).measureSteadyLoad},
 	"damage":         {prepare: (*benchmark).damageMeasuredNode, run: (*benchmark).measureDamage},
-	"refill":         {run: (*benchmark).measureRefill},
+	"refill":         {prepare: (*benchmark).eraseMeasuredNode, run: (*benchmark).measureRefill},
 	"restart":        {run: (*benchmark).measureGroupRestart},
-	"refill-restart": {run: (*benchmark).measureRestartDuringRefill},
+	"refill-restart": {prepare: (*benchmark).eraseMeasuredNode, run: (*benchmark).measureRestartDuringRefill},
 	"audit":          {run: (*benchmark).auditMeasuredNode, isWithoutLoad: true},
 }
 

@@ -34,6 +34,7 @@ type Store interface {
 	Commit()
 	GetEnd() storage.Position
 	GetLogSize() uint64
+	IsIndexBehind() bool
 	ScanSummaries(buffer []storage.Summary, from, to storage.Position, limit int) ([]storage.Summary, storage.Position, error)
 	ScanSelected(selection storage.Selection, from storage.ScanCursor, to storage.Position, limit int) ([]storage.Summary, storage.ScanCursor, error)
 	ReadRecords(positions []storage.Position, visit func(key storage.Key, value []byte)) error

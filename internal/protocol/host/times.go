@@ -1,18 +1,30 @@
 package host
 
 import (
+	"sync"
+
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
+
+type recordDecoder struct {
+	coder codec.Coder
+	value record.Stored
+}
+
+// recordDecoders spare the allocations, which would bound the indexing of a refill.
+var recordDecoders = sync.Pool{New: func() any { return new(recordDecoder) }}
 
 // GetRecordTimes implements storage.Options.GetTimes. The Period has the times of all marks that are not void.
 func GetRecordTimes(key storage.Key, value []byte) (times storage.Times) {
 	if key.Space >= FirstMetadataSpace {
 		return times
 	}
-	var decoded record.Stored
-	if codec.Decode(value, &decoded) != nil {
+	decoder := recordDecoders.Get().(*recordDecoder)
+	defer recordDecoders.Put(decoder)
+	decoded := &decoder.value
+	if decoder.coder.Decode(value, decoded) != nil {
 		return storage.UnknownTimes
 	}
 	// A forged mark must not make an earlier epoch look superseded. As a use it can only delay a prune.

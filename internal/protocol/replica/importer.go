@@ -86,7 +86,7 @@ func (i *importer) driveImport() {
 	if !i.reader.isWaitingForReply() {
 		s.lastReplyTime = s.host.Now
 	}
-	if i.staged == nil && i.hasScannedLog && i.unsyncedCount < maxUnsyncedBatchCount {
+	if i.staged == nil && i.hasScannedLog && i.unsyncedCount < maxUnsyncedBatchCount && !s.host.Store.IsIndexBehind() {
 		if i.staged, i.stagedEnd = i.reader.takeRanges(i.batchSize); !i.listPendingRecords() {
 			s.abandonRefill("the source has sent a malformed record")
 			return
@@ -108,12 +108,8 @@ func (i *importer) listPendingRecords() bool {
 			if rest = following; !isComplete || next.Key.Space >= h.Registry.EpochCount() {
 				return false
 			}
-			epoch := h.FindEpoch(next.Key)
-			if epoch.IsPruned(next.Key.Round) {
-				continue
-			}
 			if next.IsContested {
-				if h.Decode(next.Key, next.Value, &decoded); decoded.Record.GetConflicting()&^epoch.Accused != 0 || len(decoded.Record.VoidMarks) > 0 {
+				if h.Decode(next.Key, next.Value, &decoded); decoded.Record.GetConflicting()&^h.FindEpoch(next.Key).Accused != 0 || len(decoded.Record.VoidMarks) > 0 {
 					i.ownKeys.addKey(next.Key)
 				}
 			}

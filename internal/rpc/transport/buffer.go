@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 
 	"github.com/wilhaven/qcmesh/internal/base/reuse"
@@ -29,6 +30,9 @@ func (b *pooledBuffer) acquire() {
 
 func (b *pooledBuffer) appendBytes(data []byte) {
 	b.acquire()
+	if len(b.data)+len(data) > cap(b.data) {
+		b.data = slices.Grow(b.data, len(b.data)+len(data)) // append would copy a long queue once for every quarter of its size.
+	}
 	b.data = append(b.data, data...)
 }
 

@@ -77,6 +77,8 @@ func (e *observedExport) checkCoverage(p *process) {
 
 func (s *store) GetLogSize() uint64 { return uint64(s.end) }
 
+func (s *store) IsIndexBehind() bool { return s.process.mesh.drawBool(0.1) }
+
 func (s *store) ReadRange(from, to storage.Position, visit func(storage.Record)) (storage.Position, error) {
 	if s.isReadFailing {
 		return from, errInjected
@@ -85,7 +87,7 @@ func (s *store) ReadRange(from, to storage.Position, visit func(storage.Record))
 		if stored.Position >= to {
 			return stored.Position, nil
 		}
-		if stored.Position >= from {
+		if stored.Position >= from && !s.pruned.Contains(stored.Key) {
 			visit(storage.Record{Key: stored.Key, Fingerprint: stored.Fingerprint, Value: stored.value})
 		}
 	}
