@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wilhaven/qcmesh/internal/base/outputfile"
 	"github.com/wilhaven/qcmesh/internal/testtools/history"
 	"github.com/wilhaven/qcmesh/internal/testtools/loadgen"
 )
@@ -20,6 +21,7 @@ func newLoadCommand(global *globalOptions) *cobra.Command {
 		config      = loadgen.DefaultConfig()
 		options     history.Options
 		historyPath string
+		summaryPath string
 		isAudited   bool
 		isConfirmed bool
 	)
@@ -31,12 +33,7 @@ func newLoadCommand(global *globalOptions) *cobra.Command {
 			"The committees, their records and their evidence stay in the mesh. Exit status 1 means a violation.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if historyPath != "" { // fail before the run if the path is not writable
-				if err := history.FileFormat.Check(historyPath); err != nil {
-					return err
-				}
-			}
-			if err := config.Validate(); err != nil {
+			if err := errors.Join(checkOptionalPath(history.FileFormat, historyPath), checkOptionalPath(history.SummaryFormat, summaryPath), config.Validate()); err != nil {
 				return err
 			}
 			if !isConfirmed && config.ShardIndex == 0 { // The other shards use only the committees of shard 0.
@@ -58,21 +55,41 @@ func newLoadCommand(global *globalOptions) *cobra.Command {
 			if err := errors.Join(err, run.Close()); err != nil {
 				return err
 			}
-			if historyPath != "" {
-				if err := run.History.WriteFile(historyPath); err != nil {
-					return err
-				}
-			}
-			return global.checkHistories([]*history.History{run.History}, options)
+			return global.reportRun(run.History, options, historyPath, summaryPath)
 		},
 	}
 	addLoadFlags(command, &config)
 	command.MarkFlagsMutuallyExclusive("receipts", "retry-without-backoff")
 	addAffectedNodesFlag(command, &options)
 	command.Flags().StringVar(&historyPath, "history", "", "write the history to this `file`; replaces only a history")
+	command.Flags().StringVar(&summaryPath, "summary", "", "write to this `file` the small part of the history that check needs to merge shards; replaces only a summary")
 	command.Flags().BoolVar(&isAudited, "audit", false, "afterwards ask about every certificate again, to find acceptances that a fault erased")
 	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "do not ask if the mesh has other committees than those of load")
 	return command
+}
+
+// checkOptionalPath fails before the run if path is set and not writable.
+func checkOptionalPath(format outputfile.Format, path string) error {
+	if path == "" {
+		return nil
+	}
+	return format.Check(path)
+}
+
+// reportRun checks recorded, and writes it and its summary to the paths that are set.
+func (g *globalOptions) reportRun(recorded *history.History, options history.Options, historyPath, summaryPath string) error {
+	var writeErr error
+	if historyPath != "" {
+		writeErr = recorded.WriteFile(historyPath)
+	}
+	report, err := history.Check([]*history.History{recorded}, options)
+	if err != nil {
+		return errors.Join(writeErr, err)
+	}
+	if summaryPath != "" {
+		writeErr = errors.Join(writeErr, history.SummaryFormat.Write(summaryPath, history.NewSummary(recorded, report, options.AffectedNodes).Write))
+	}
+	return errors.Join(g.printFindings(report, &report.Findings), writeErr)
 }
 
 func confirmTestMesh(ctx context.Context, meshDirectory string) error {

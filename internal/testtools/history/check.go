@@ -56,13 +56,36 @@ type Findings struct {
 // AddViolation counts a breach of rule, and keeps its message as an example.
 func (f *Findings) AddViolation(rule Rule, format string, arguments ...any) {
 	f.ViolationCount++
-	if f.ViolationsByRule == nil {
-		f.ViolationsByRule = make(map[Rule]int)
-	}
-	f.ViolationsByRule[rule]++
+	f.countRule(rule, 1)
 	if f.ViolationsByRule[rule] <= maxExamplesPerRule {
 		f.Violations = append(f.Violations, Violation{rule, fmt.Sprintf(format, arguments...)})
 	}
+}
+
+func (f *Findings) addFindings(other *Findings) {
+	f.OperationCount += other.OperationCount
+	f.ViolationCount += other.ViolationCount
+	for _, example := range other.Violations {
+		if f.ViolationsByRule[example.Rule] < maxExamplesPerRule {
+			f.Violations = append(f.Violations, example)
+		}
+	}
+	for rule, count := range other.ViolationsByRule {
+		f.countRule(rule, count)
+	}
+}
+
+func (f *Findings) countRule(rule Rule, count int) {
+	if f.ViolationsByRule == nil {
+		f.ViolationsByRule = make(map[Rule]int)
+	}
+	f.ViolationsByRule[rule] += count
+}
+
+func (f *Findings) sortViolations() {
+	slices.SortFunc(f.Violations, func(a, b Violation) int {
+		return cmp.Or(cmp.Compare(a.Rule, b.Rule), cmp.Compare(a.Message, b.Message))
+	})
 }
 
 // instant is a time on the clock of the history at index source.
@@ -202,9 +225,7 @@ func (c *checker) checkRules() {
 		}
 		c.checkKey(events)
 	})
-	slices.SortFunc(c.findings.Violations, func(a, b Violation) int {
-		return cmp.Or(cmp.Compare(a.Rule, b.Rule), cmp.Compare(a.Message, b.Message))
-	})
+	c.findings.sortViolations()
 }
 
 // subtract returns a - b as the clocks show it.

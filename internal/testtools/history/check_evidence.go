@@ -108,13 +108,16 @@ func isAuthentic(proof *certificate.Evidence, mesh string) bool {
 
 // measureEvidence returns, per equivocator, the time from the conflicting request
 // to the first response that showed its evidence as stored, on one clock. It
-// also counts the equivocators for which no response showed that.
-func (c *checker) measureEvidence() (delays []time.Duration, unconfirmedCount int) {
+// also counts the equivocators for which no response showed that. It covers only the conflicts of phase.
+func (c *checker) measureEvidence(phase Phase) (delays []time.Duration, unconfirmedCount int) {
 	for signer, equivocated := range c.equivocatedSince {
 		if len(equivocated) == 0 {
 			continue
 		}
 		sent := slices.MinFunc(equivocated, c.compareInstants)
+		if second := findSecond(sent.offset - c.histories[sent.source].TimedStart); second < phase.Start || second >= phase.End {
+			continue
+		}
 		stored := c.storedSince[signer]
 		if index := slices.IndexFunc(stored, func(shown instant) bool { return shown.source == sent.source }); index >= 0 {
 			delays = append(delays, max(0, stored[index].offset-sent.offset))

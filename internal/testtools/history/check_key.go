@@ -100,7 +100,7 @@ func (c *checker) checkListedDigests(events []event) {
 		if possible&e.Digest.AsSet() == 0 && c.hasQuorum(e.Committee, e.Valid) {
 			possible |= e.Digest.AsSet()
 		}
-		if e.Kind == KindSpray && c.isPartial() { // all shards spray the same key
+		if e.Kind.isForSharedKey() && c.isPartial() {
 			possible = ^ForeignDigest
 		}
 	}

@@ -207,13 +207,25 @@ func (h *History) validate() error {
 	}
 	for index := range h.Operations {
 		o := &h.Operations[index]
-		if int(o.Committee) >= len(h.Committees) || o.Kind >= kindCount {
-			return fmt.Errorf("operation %d has an unknown committee (%d) or kind (%d)", index, o.Committee, o.Kind)
+		var committee *Committee
+		if int(o.Committee) < len(h.Committees) {
+			committee = &h.Committees[o.Committee]
 		}
-		members := o.Valid | o.Forged | o.getEligible() | o.getAccused() | o.InvalidSignature
-		if count := len(h.Committees[o.Committee].Members); members>>count != 0 {
-			return fmt.Errorf("operation %d names members %s of a committee of %d", index, members, count)
+		if err := o.validate(committee); err != nil {
+			return fmt.Errorf("operation %d %w", index, err)
 		}
+	}
+	return nil
+}
+
+// validate takes nil for an unknown committee.
+func (o *Operation) validate(committee *Committee) error {
+	if committee == nil || o.Kind >= kindCount {
+		return fmt.Errorf("has an unknown committee (%d) or kind (%d)", o.Committee, o.Kind)
+	}
+	members := o.Valid | o.Forged | o.getEligible() | o.getAccused() | o.InvalidSignature
+	if count := len(committee.Members); members>>count != 0 {
+		return fmt.Errorf("names members %s of a committee of %d", members, count)
 	}
 	return nil
 }

@@ -12,6 +12,8 @@
 //	uint32 0
 //
 // Read also takes version 1, whose operations lack Answer.Revoked.
+//
+// A summary file is "qcmesh/summary/v1\n", and then a Summary as JSON in gzip.
 package history
 
 import (
@@ -143,7 +145,7 @@ const ForeignDigest DigestSet = 1 << 31
 // AsSet returns the set that holds d.
 func (d DigestID) AsSet() DigestSet { return 1 << min(d, 30) }
 
-// Kind is a request's purpose. It matters to latency figures, not to the checker.
+// Kind is a request's purpose. The checker uses it only to find the keys that shards share.
 type Kind uint8
 
 // The kinds of request.
@@ -159,6 +161,11 @@ const (
 	KindUntimed                // warm-up or final audit
 	kindCount
 )
+
+// isForSharedKey reports whether other shards may send other digests to the request's key.
+func (k Kind) isForSharedKey() bool {
+	return k == KindConflict || k == KindSpray || k == KindAfterSpray
+}
 
 func (k Kind) String() string {
 	return [kindCount]string{"new", "recheck", "conflict", "probe", "clone", "forgery", "spray", "afterSpray", "untimed"}[k]

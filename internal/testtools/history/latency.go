@@ -11,7 +11,7 @@ import (
 // maxTimelineSeconds bounds what a corrupt time can make a timeline allocate.
 const maxTimelineSeconds = 24 * 60 * 60
 
-// Distribution holds exact nearest-rank percentiles.
+// Distribution holds nearest-rank percentiles.
 type Distribution struct {
 	Count  int     `json:"count"`
 	P50Ms  float64 `json:"p50Ms"`
@@ -22,14 +22,21 @@ type Distribution struct {
 
 // ComputeDistribution sorts samples in place.
 func ComputeDistribution(samples []time.Duration) Distribution {
-	if len(samples) == 0 {
+	slices.Sort(samples)
+	return newDistribution(len(samples), func(rank int) int64 { return samples[rank].Microseconds() })
+}
+
+// newDistribution describes count samples, whose ranks start at 0.
+func newDistribution(count int, getMicroseconds func(rank int) int64) Distribution {
+	if count == 0 {
 		return Distribution{}
 	}
-	slices.Sort(samples)
-	getQuantile := func(permille int) float64 {
-		return float64(samples[(len(samples)*permille+999)/1000-1].Microseconds()) / 1000
-	}
-	return Distribution{len(samples), getQuantile(500), getQuantile(990), getQuantile(999), getQuantile(1000)}
+	getQuantile := func(permille int) float64 { return float64(getMicroseconds((count*permille+999)/1000-1)) / 1000 }
+	return Distribution{count, getQuantile(500), getQuantile(990), getQuantile(999), getQuantile(1000)}
+}
+
+func findSecond(offset time.Duration) int {
+	return min(max(int(offset/time.Second), 0), maxTimelineSeconds)
 }
 
 // Figures describes a set of requests. Latency runs from the scheduled send time
@@ -58,8 +65,8 @@ type Second struct {
 func computeFigures(histories []*History, isSelected func(*Operation) bool) Figures {
 	var figures Figures
 	var samples [][]time.Duration // by second
-	findSecond := func(offset time.Duration) int {
-		second := min(max(int(offset/time.Second), 0), maxTimelineSeconds)
+	addSecond := func(offset time.Duration) int {
+		second := findSecond(offset)
 		for len(samples) <= second {
 			figures.Timeline = append(figures.Timeline, Second{Second: len(samples)})
 			samples = append(samples, nil)
@@ -73,13 +80,13 @@ func computeFigures(histories []*History, isSelected func(*Operation) bool) Figu
 			if !isSelected(operation) {
 				continue
 			}
-			second := findSecond(operation.Scheduled - history.TimedStart)
+			second := addSecond(operation.Scheduled - history.TimedStart)
 			samples[second] = append(samples[second], operation.End-operation.Scheduled)
 			switch {
 			case operation.IsAccepted():
 				figures.AcceptedCount++
 				elapsed = max(elapsed, operation.End-history.TimedStart)
-				second = findSecond(operation.End - history.TimedStart)
+				second = addSecond(operation.End - history.TimedStart)
 				figures.Timeline[second].Goodput++
 			case operation.IsRefused():
 				figures.RefusedCount++

@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -54,12 +55,19 @@ func Check(histories []*History, options Options) (*Report, error) {
 	if err := validateShards(histories); err != nil {
 		return nil, err
 	}
-	if options.ClockSkew < 0 {
-		return nil, fmt.Errorf("clock skew is %v, expected at least 0", options.ClockSkew)
+	if err := validateClockSkew(options.ClockSkew); err != nil {
+		return nil, err
 	}
 	report := Summarize(histories, options.AffectedNodes)
-	report.addFindings([][]*History{histories}, options.ClockSkew)
+	report.checkRuns([][]*History{histories}, options.ClockSkew)
 	return report, nil
+}
+
+func validateClockSkew(clockSkew time.Duration) error {
+	if clockSkew < 0 {
+		return fmt.Errorf("clock skew is %v, expected at least 0", clockSkew)
+	}
+	return nil
 }
 
 // CheckStages is Check for one or more consecutive runs of one process. Each stage
@@ -67,17 +75,17 @@ func Check(histories []*History, options Options) (*Report, error) {
 func CheckStages(stages []*History) *Report {
 	report := Summarize(stages, nil)
 	report.MissingShardCount = 0
-	report.addFindings(slices.Collect(slices.Chunk(stages, 1)), 0)
+	report.checkRuns(slices.Collect(slices.Chunk(stages, 1)), 0)
 	return report
 }
 
-// addFindings checks the shards of each run.
-func (r *Report) addFindings(runs [][]*History, clockSkew time.Duration) {
+// checkRuns checks the shards of each run.
+func (r *Report) checkRuns(runs [][]*History, clockSkew time.Duration) {
 	var allDelays []time.Duration
 	for _, shards := range runs {
 		checker := newChecker(shards, clockSkew, &r.Findings)
 		checker.checkRules()
-		delays, unconfirmedCount := checker.measureEvidence()
+		delays, unconfirmedCount := checker.measureEvidence(anyTime)
 		allDelays = append(allDelays, delays...)
 		r.UnconfirmedEquivocatorCount += unconfirmedCount
 	}
@@ -141,6 +149,16 @@ func (r *Report) addGeneratorFigures(histories []*History) {
 }
 
 func (r *Report) addAffected(histories []*History, nodes []topology.NodeID) {
+	if groups := findAffectedGroups(histories, nodes); len(groups) > 0 {
+		r.Affected = new(computeFigures(histories, func(o *Operation) bool { return isAffected(o, groups) }))
+	}
+}
+
+func isAffected(o *Operation, groups map[topology.GroupID]bool) bool {
+	return (o.Kind == KindNew || o.Kind == KindRecheck) && groups[o.Group]
+}
+
+func findAffectedGroups(histories []*History, nodes []topology.NodeID) map[topology.GroupID]bool {
 	groups := make(map[topology.GroupID]bool)
 	for _, node := range nodes {
 		groups[topology.Layout{Replicas: histories[0].Replicas}.Group(node)] = true
@@ -152,17 +170,19 @@ func (r *Report) addAffected(histories []*History, nodes []topology.NodeID) {
 			}
 		}
 	}
-	if len(groups) > 0 {
-		r.Affected = new(computeFigures(histories, func(o *Operation) bool {
-			return (o.Kind == KindNew || o.Kind == KindRecheck) && groups[o.Group]
-		}))
-	}
+	return groups
 }
 
-// String formats the report for a terminal, without the timelines.
-func (r *Report) String() string {
+// formatTable aligns the tab-separated rows that write produces.
+func formatTable(write func(table io.Writer)) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	write(table)
+	table.Flush()
+	return text.String()
+}
+
+func (r *Report) writeKinds(table io.Writer) {
 	fmt.Fprintln(table, "REQUESTS\tACCEPTED\tREFUSED\tUNDECIDED\tP50 MS\tP99 MS\tP99.9 MS\tMAX MS")
 	writeRow := func(name string, f Figures) {
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%.2f\t%.2f\t%.2f\t%.2f\n",
@@ -176,7 +196,12 @@ func (r *Report) String() string {
 	if r.Affected != nil {
 		writeRow("affected", *r.Affected)
 	}
-	table.Flush()
+}
+
+// String formats the report for a terminal, without the timelines.
+func (r *Report) String() string {
+	var text strings.Builder
+	text.WriteString(formatTable(r.writeKinds))
 	fmt.Fprintf(&text, "\nRate: %.0f new certificates a second; the busiest group has %.2f times the mean\n", r.AchievedRate, r.BusiestGroupOverMean)
 	fmt.Fprintf(&text, "Conflict to stored: p50 %.2f ms, p99 %.2f ms over %d signers (%d unconfirmed)\n",
 		r.ConflictToStored.P50Ms, r.ConflictToStored.P99Ms, r.ConflictToStored.Count, r.UnconfirmedEquivocatorCount)

@@ -16,6 +16,8 @@ import (
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
+const summarySuffix = ".summary"
+
 func TestMain(m *testing.M) { meshtest.Main(m) }
 
 func runLoad(t *testing.T, mesh *meshtest.Mesh, expectedCount int, arguments ...string) (report history.Report) {
@@ -70,7 +72,7 @@ func TestStartsWhileASiteIsSilent(t *testing.T) {
 	runLoad(t, mesh, 200, "--clients=400", "--conflict-rate=0")
 }
 
-// runShards runs two shards at once, and returns the paths of their histories.
+// runShards runs two shards at once, and returns the paths of their histories. Their summaries have the suffix summarySuffix.
 func runShards(t *testing.T, mesh *meshtest.Mesh, arguments ...string) []string {
 	paths := []string{filepath.Join(t.TempDir(), "history"), filepath.Join(t.TempDir(), "history")}
 	startAt := fmt.Sprint(time.Now().Unix() + 10)
@@ -78,7 +80,7 @@ func runShards(t *testing.T, mesh *meshtest.Mesh, arguments ...string) []string 
 	for index, path := range paths {
 		shards.Go(func() {
 			t.Run("shard", func(t *testing.T) {
-				runLoad(t, mesh, 100, append([]string{"--shard", fmt.Sprintf("%d/2", index), "--start-at", startAt, "--history", path}, arguments...)...)
+				runLoad(t, mesh, 100, append([]string{"--shard", fmt.Sprintf("%d/2", index), "--start-at", startAt, "--history", path, "--summary", path + summarySuffix}, arguments...)...)
 			})
 		})
 	}
@@ -95,6 +97,12 @@ func TestCheckMergesShardsAndFailsOnViolation(t *testing.T) {
 	if report.AcceptedCount != 200 || report.Affected.Count == 0 || report.Kinds["conflict"].RefusedCount == 0 {
 		t.Errorf("expected 200 acceptances, affected requests and refused conflicts:\n%s", &report)
 	}
+	var merged history.MergedReport
+	meshtest.RunCommand(t, 0, "check", "--json", "--phases=first:0-1", paths[0]+summarySuffix, paths[1]+summarySuffix).DecodeJSON(&merged)
+	meshtest.RequireEqual(t, "the summaries' counts and time to stored evidence",
+		[]any{merged.OperationCount, merged.Phases[1].AcceptedCount, merged.ConflictToStored}, []any{report.OperationCount, 200, report.ConflictToStored})
+	meshtest.RunCommand(t, 2, "check", "--phases=first:0-1", paths[0]).RequireText("--summary")
+	meshtest.RunCommand(t, 2, "check", "--affected-nodes=node-7", paths[0]+summarySuffix).RequireText("omit that flag")
 
 	recorded, err := history.ReadFile(paths[1])
 	meshtest.RequireNoError(t, err)

@@ -15,6 +15,10 @@ const (
 	minInvalidRate, maxInvalidRate = 2, 100
 
 	sprayDuration = time.Second
+
+	// A conflict is also re-checked after firstLateRecheck times Config.MaxConflictGap, and then at doubling delays.
+	firstLateRecheck = 3
+	maxRecheckDelay  = 30 * time.Second
 )
 
 // probeDelays are the offsets of probes from the conflicting certificate. They
@@ -24,7 +28,8 @@ var probeDelays = []time.Duration{2 * time.Millisecond, 8 * time.Millisecond, 30
 // conflict is a key on which signers equivocate. It has a committee of its own.
 type conflict struct {
 	committee int
-	// signers and offsets describe the certificates for digests 0 and 1.
+	// shards, signers and offsets describe the certificates for digests 0 and 1.
+	shards  [2]int
 	signers [2]history.Members
 	offsets [2]time.Duration
 	// memberships are those of the sharedEquivocator in other committees.
@@ -38,6 +43,8 @@ func (p *population) addConflicts(config *Config) []conflict {
 		first := time.Duration((float64(index) + p.random.Float64()/2) / float64(len(conflicts)) * float64(config.Duration))
 		gap := time.Duration(p.random.Float64() * float64(min(config.MaxConflictGap, (config.Duration-first)*3/4)))
 		c := conflict{signers: [2]history.Members{lowQuorum, highQuorum}, offsets: [2]time.Duration{first, first + gap}}
+		// Half of the shards lie between the two, so that they are on different machines.
+		c.shards = [2]int{index % config.ShardCount, (index + config.ShardCount/2) % config.ShardCount}
 		switch index % 4 {
 		case 1: // a race
 			c.offsets[0] = c.offsets[1]
@@ -51,7 +58,7 @@ func (p *population) addConflicts(config *Config) []conflict {
 	return conflicts
 }
 
-// planConflict returns the two conflicting certificates, their re-checks, and
+// planConflict returns this shard's conflicting certificates, their re-checks, and
 // probes of the shared equivocator before and after.
 func (p *planner) planConflict(c conflict) []request {
 	conflictOffset := c.offsets[1]
@@ -65,8 +72,11 @@ func (p *planner) planConflict(c conflict) []request {
 		requests = append(requests, p.newProbe(c, min(conflictOffset+delay, p.config.Duration)))
 	}
 
-	round := p.allocateRound(c.committee)
+	round := p.config.computeRound(0, c.shards[0])
 	for digest, signers := range c.signers {
+		if c.shards[digest] != p.config.ShardIndex {
+			continue
+		}
 		subject := p.addSubject(c.committee, round, history.DigestID(digest))
 		routed := p.newRequest(history.KindConflict, c.offsets[digest], subject, signers)
 		// Routing may choose one owner for both digests, so each one also goes to
@@ -77,6 +87,11 @@ func (p *planner) planConflict(c conflict) []request {
 		p.followUps = append(p.followUps, p.newProbe(c, 0))
 		routed.followUp = uint32(len(p.followUps))
 		requests = append(requests, routed, direct, recheck)
+		// An owner waits only a second for evidence. Without these, the final listing would date any that takes longer.
+		for delay := firstLateRecheck * p.config.MaxConflictGap; 0 < delay && delay < min(maxRecheckDelay, p.config.Duration-conflictOffset); delay *= 2 {
+			recheck.offset = conflictOffset + delay
+			requests = append(requests, recheck)
+		}
 	}
 	return requests
 }

@@ -56,10 +56,7 @@ func (r *Run) Close() error {
 func (r *Run) Execute(ctx context.Context) error {
 	start := r.config.StartAt
 	runtime.GC() // so that the garbage of preparation does not cause a timed collection
-	if err := SleepUntil(ctx, start.Add(-r.config.WarmUp-warmUpMargin)); err != nil {
-		return err
-	}
-	if err := r.SendWarmUp(ctx, r.Submit); err != nil {
+	if err := r.warmUpBeforeStart(ctx); err != nil {
 		return err
 	}
 	if err := SleepUntil(ctx, start.Add(-startMargin)); err != nil {
@@ -83,7 +80,7 @@ func (r *Run) Execute(ctx context.Context) error {
 	r.History.GeneratorCPU = getProcessCPUTime() - cpuBefore
 	r.History.Usage = subtractUsage(r.fetchStatuses(ctx, controlTimeout), before)
 	if err := r.locateRolloverOperations(ctx); err != nil {
-		return err
+		fmt.Fprintf(r.progress, "Warning: the figures by group count the epochs of the rollovers as group 0: %v\n", err)
 	}
 
 	// The registry group may be down on purpose, and the other answers still count.
@@ -91,6 +88,22 @@ func (r *Run) Execute(ctx context.Context) error {
 		fmt.Fprintf(r.progress, "Warning: the evidence list is not checked, because ListEvidence failed: %v\n", err)
 	}
 	return ctx.Err()
+}
+
+// warmUpBeforeStart skips a warm-up that would make the shard miss a fixed start time.
+func (r *Run) warmUpBeforeStart(ctx context.Context) error {
+	if start := r.config.StartAt; !start.IsZero() {
+		remaining := time.Until(start)
+		fmt.Fprintf(r.progress, "Ready %.0f s before the start\n", remaining.Seconds())
+		if remaining < r.config.WarmUp+startMargin {
+			fmt.Fprintf(r.progress, "Warning: no time is left for the warm-up of %v\n", r.config.WarmUp)
+			return nil
+		}
+		if err := SleepUntil(ctx, start.Add(-r.config.WarmUp-warmUpMargin)); err != nil {
+			return err
+		}
+	}
+	return r.SendWarmUp(ctx, r.Submit)
 }
 
 // SleepUntil returns at deadline, or with an error when ctx ends.

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -74,8 +75,10 @@ func (w *Workload) planRequests() {
 
 	planner := newPlanner(config, population)
 	invalid := planner.planClonesAndForgeries()
-	for index := config.ShardIndex; index < len(conflicts); index += config.ShardCount {
-		invalid = append(invalid, planner.planConflict(conflicts[index])...)
+	for _, c := range conflicts {
+		if slices.Contains(c.shards[:], config.ShardIndex) {
+			invalid = append(invalid, planner.planConflict(c)...)
+		}
 	}
 	w.warmUp = planner.planSchedule(-config.WarmUp, config.WarmUp, nil)
 	for index := range w.warmUp {

@@ -105,6 +105,32 @@ func TestShardsShareThePopulationAndSplitTheKeys(t *testing.T) {
 	}
 }
 
+func TestShardsShareOnlyContestedKeys(t *testing.T) {
+	const shardCount = 4
+	shardsByKey, contestedDigests := make(map[certificate.Key]map[int]bool), make(map[certificate.Key]history.DigestSet)
+	for index := range shardCount {
+		w := newTestWorkload(t, func(c *Config) { c.ShardIndex, c.ShardCount, c.StartAt = index, shardCount, time.Unix(2e9, 0) })
+		for _, r := range slices.Concat(w.warmUp, w.timed, w.followUps) {
+			s := w.subjects[r.subject]
+			key := w.History.GetKey(s.committee, s.round)
+			if shardsByKey[key] == nil {
+				shardsByKey[key] = make(map[int]bool)
+			}
+			if shardsByKey[key][index] = true; r.kind == history.KindConflict {
+				contestedDigests[key] |= s.digest.AsSet()
+			}
+		}
+	}
+	for key, shards := range shardsByKey {
+		if digests := contestedDigests[key]; digests == 0 && len(shards) != 1 || digests != 0 && (digests != 0b11 || len(shards) != 2) {
+			t.Errorf("shards %v use %s with contested digests %b, expected one shard, or two for two digests", shards, key, digests)
+		}
+	}
+	if len(contestedDigests) != 8 {
+		t.Errorf("%d keys are contested, expected 8", len(contestedDigests))
+	}
+}
+
 func TestSeedFixesTheScheduleButNotTheKeys(t *testing.T) {
 	first, second := newTestWorkload(t, func(*Config) {}), newTestWorkload(t, func(*Config) {})
 	if !slices.Equal(first.timed, second.timed) {
