@@ -59,7 +59,7 @@
 // in the manifest when the frame was written. Frames go wherever no frame after the base is, so Open
 // searches every sector for the highest sequence number, and follows the previous versions from there.
 // The log matches if that reaches the manifest's version no later than the base. Open, Close and
-// ReleaseJournal each write a frame without records.
+// ReleaseJournal each write a frame without records. A commit with a PutBatch is a checkpoint between two such frames.
 //
 // # Runs
 //
