@@ -70,7 +70,7 @@ func (f testFleet) runReport() (report fleet.Report, err error) {
 func TestProcedure(t *testing.T) {
 	f, hosts := testFleet{t, t.TempDir()}, []string{"127.0.9.1", "127.0.9.2", "127.0.9.3"}
 	require.NoError(t, os.WriteFile(f.getPath("hosts"), fmt.Appendf(nil, "%s a\n%s b\n%s c\n", hosts[0], hosts[1], hosts[2]), 0o600))
-	require.NoError(t, fleet.CreateKit(t.Context(), f.getPath("kit"), f.getPath("hosts"), 6, 7000))
+	require.NoError(t, fleet.CreateKit(t.Context(), f.getPath("kit"), f.getPath("hosts"), 6, 6100))
 	f.runVerifiers(hosts)()
 	defer f.runVerifiers(hosts)() // A restart needs no operator.
 

@@ -18,7 +18,7 @@ const (
 	summaryFormatLine = "qcmesh/summary/v1\n"
 	// maxSummaryBytes and maxSummaryIndex bound what a corrupt file can make a reader allocate.
 	maxSummaryBytes = 1 << 30
-	maxSummaryIndex = 1 << 24
+	maxSummaryIndex = 1 << 21
 )
 
 // SummaryFormat recognizes a summary by its first line.
