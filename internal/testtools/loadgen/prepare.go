@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 	"time"
 
@@ -25,8 +26,8 @@ const (
 	controlTimeout      = 3 * time.Second
 	registrationTimeout = 10 * time.Minute
 	pollInterval        = 200 * time.Millisecond
-	// connectConcurrency is the number of clients that open connections at once.
-	connectConcurrency = 8
+	// At most maxConnectingClients open connections at once, and connectingClientsPerThread for each thread.
+	maxConnectingClients, connectingClientsPerThread = 8, 2
 )
 
 // Prepare signs a workload, registers it on the running mesh of meshDirectory,
@@ -144,7 +145,7 @@ func (r *Run) connectClients(ctx context.Context, authority *ca.CA) error {
 	}
 	fmt.Fprintf(r.progress, "Connecting %d clients to %d groups\n", len(r.clients), r.History.GroupCount)
 	var connectors errgroup.Group
-	connectors.SetLimit(connectConcurrency)
+	connectors.SetLimit(min(connectingClientsPerThread*runtime.GOMAXPROCS(0), maxConnectingClients))
 	dials := make([]router.Dials, len(r.clients))
 	for index, c := range r.clients {
 		connectors.Go(func() (err error) {
