@@ -14,6 +14,10 @@ import (
 )
 
 func (r *Replica) handleScan(from host.Peer, slot int, m *wire.Scan) {
+	if end := r.host.Store.GetEnd(); m.To.Boot == r.boot && m.To.Position > end {
+		r.recovery.StopResumed(fmt.Sprintf("%s has seen its log reach position %d, but the log ends at %d", from.Node, m.To.Position, end))
+		return
+	}
 	if m.To.Boot != r.boot || m.To.Position > r.host.GetDurableEnd() || m.Limit == 0 || m.Limit > maxScanCount || m.Reader >= topology.MaxReplicas {
 		return
 	}

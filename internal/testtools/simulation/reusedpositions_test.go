@@ -32,3 +32,24 @@ func TestPeersCopyTheRecordsAtPositionsThatASilentRevertReused(t *testing.T) {
 		})
 	}
 }
+
+// No report reveals the revert, and the reverted owner's log never again reaches the end in its fence reply.
+func TestScanBeyondTheEndOfTheLogRevealsASilentRevert(t *testing.T) {
+	runScenario(t, 6, 1, func(s *scenario) {
+		reverted, recovering := s.nodes[0], s.nodes[1]
+		snapshot := s.takeIdleSnapshots(reverted)[0]
+		s.dropPackets(hasType[*wire.Report], matchSender(reverted))
+		s.nodes[4].crash()
+		for s.nodes[5].crash(); reverted.current.end < 2*snapshot.disk.end; {
+			s.decideAll(s.moveToUnusedRound(certificateX))
+		}
+		scans := s.holdPackets(hasType[*wire.Scan], matchSender(recovering), matchReceiver(reverted))
+		recovering.restartProcess()
+		s.waitUntilHeld(scans)
+		snapshot.resumeProcess(resumption{})
+		s.dropPackets(hasType[*wire.Scan], matchSender(reverted))
+		s.network.removeFilter(scans)
+		s.nodes[4].start() // Each later attempt needs the reverted owner, and keeps the end of the first.
+		s.waitForRecovery(recovering)
+	})
+}

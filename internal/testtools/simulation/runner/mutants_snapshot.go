@@ -1,6 +1,9 @@
 package main
 
 func init() {
+	progressMutants = append(progressMutants,
+		mutant{"snapshot: a scan beyond the log's end is ignored", []edit{{"protocol/replica/source.go", "m.To.Boot == r.boot && m.To.Position > end", "false"}}},
+	)
 	mutants = append(mutants,
 		mutant{"registry snapshot: used after a salvage", []edit{
 			{"protocol/registrylog/snapshot.go", "h.Store.GetOrigin() == storage.OriginSalvaged", "false"},
