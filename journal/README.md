@@ -597,6 +597,7 @@ Decisions:
 - [Operator faults in chaos](decisions/chaos-operator-faults.md)
 - [Chaos on real processes](decisions/chaos.md)
 - [Checked runs with 600 and 1,000 processes](decisions/checked-runs-at-scale.md)
+- [One experiment on many machines](decisions/many-machines.md)
 - [Design and library review](decisions/design-review.md)
 - [Independent check of the anchors and the new recovery](decisions/independent-check-of-anchors.md)
 - [Independent check](decisions/independent-check.md)

@@ -59,7 +59,7 @@ type packet struct {
 }
 
 // FormatAddress returns the IP address of a site.
-func FormatAddress(site int) string { return fmt.Sprintf("10.77.%d.1", site) }
+func FormatAddress(site int) string { return fmt.Sprintf("10.99.%d.1", site) }
 
 // New returns a network without loss.
 func New(ctx context.Context, config Config) (*Network, error) {

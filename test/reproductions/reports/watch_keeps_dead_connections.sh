@@ -11,10 +11,10 @@ sleep 0.5
 client_host=(nsenter --target "$client_host_pid" --net)
 {
   ip link set lo up && ip link add mesh type veth peer name service netns "$client_host_pid" &&
-    ip address add 10.77.0.1/24 dev mesh && ip link set mesh up &&
-    "${client_host[@]}" ip address add 10.77.0.2/24 dev service && "${client_host[@]}" ip link set service up
+    ip address add 10.99.0.1/24 dev mesh && ip link set mesh up &&
+    "${client_host[@]}" ip address add 10.99.0.2/24 dev service && "${client_host[@]}" ip link set service up
 } || abort_setup "network namespaces"
-echo 10.77.0.1 >hosts.txt
+echo 10.99.0.1 >hosts.txt
 start_mesh --hosts hosts.txt --anchor-directory "$PWD/anchors"
 mkdir service && cp -r qcmesh-data/client service/
 
@@ -28,8 +28,8 @@ wait_until 20 verify_release 1 first || abort_setup "no acceptance after the pau
 sleep 2
 
 if [ -z "${CONTROL:-}" ]; then
-  "${client_host[@]}" ip address delete 10.77.0.2/24 dev service
-  "${client_host[@]}" ip address add 10.77.0.3/24 dev service
+  "${client_host[@]}" ip address delete 10.99.0.2/24 dev service
+  "${client_host[@]}" ip address add 10.99.0.3/24 dev service
 fi
 start_seconds=$SECONDS
 verify_release 1 second >/dev/null

@@ -1,0 +1,37 @@
+# One experiment on many machines
+
+## The question
+
+Do 600 verifiers in three sites decide 300,000 certificates a second from 10,000 identities, with every answer right, through a spray, an epoch roll and the loss and return of a site?
+One machine cannot say: the verifiers alone need about 250 cores, and the clients hold 6 million connections. A slice of 5 groups with the same load per machine comes first, and sizes the whole.
+
+## Problem
+
+`qcmesh check` needed every shard's history, and 95 million requests are about 3 GB. Each file also repeats the population, which is 3 MB. The machines allow 64 MiB per copy.
+Both digests of a conflict came from one shard, so only the spray tested P1 between machines.
+
+## What a shard exports
+
+| Option | Why not, or its size |
+|---|---|
+| Each shard's own report | Percentiles do not merge, and nothing compares two shards. |
+| A reduced history: the shared keys, and the requests that witness each extreme time | It would reuse the whole checker, but needs the population, whose 20,000 public keys alone are 640 KB per shard. Not built. |
+| **A summary** (chosen) | 30 KB for a run of 50 s |
+
+A summary has the shard's own findings, a histogram per second, all requests for contested and sprayed keys, and five times per planned equivocator. The rules for one key run unchanged
+on the shared requests. P3 needs only the earliest answer that showed the evidence as stored, and the latest start of an acceptance that counted the signer: if any pair breaks the rule, that pair does.
+The same holds for P4, for false evidence and for listings. `TestMergeBreaksTheSameRulesAsTheWholeHistories` compares the two checks on 300 random runs.
+
+**Wrong guess:** that both always name the same rules. Once two digests are accepted, some rules follow only the first, and a shard that has just the second finds more.
+
+An acceptance within the clock skew after another shard saw the evidence stored is not found by either check. The shards that send the conflict probe that window on their own clocks.
+
+## The generator needed no streaming
+
+I expected to replace signing ahead. But a process has 20,000 descriptors, so it holds at most 33 clients of 600 verifiers, and the run needs hundreds of shards anyway.
+One of 400 signs 232,500 certificates in 22 CPU seconds and 226 MB (AMD EPYC, a loaded machine). That is 11 s on two threads, and costs the timed part nothing.
+
+## The time to store evidence had a gap
+
+An owner delays its vote for at most a second, and the last re-check came 500 ms after the conflict. Evidence that took longer was next seen by the listing at the end of the run.
+That probably explains the 30 to 39 s of [the runs with faults](checked-runs-at-scale.md), which lasted 30 and 40 s. Re-checks now follow after 1.5 s and at doubling delays, so a longer time is at most twice too high.
