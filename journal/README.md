@@ -144,6 +144,7 @@ Decisions:
 
 - [A web console](decisions/console.md)
 - [Growth from five owners to six](decisions/growth-to-six-owners.md)
+- [A backup missed an address book, and its follower gained descriptors](bugs/backup-misses-a-reused-book-version.md)
 - [Backups, rehearsals and successor epochs](decisions/backups-and-rehearsals.md)
 - [Explaining a certificate, and diagnosing an outage](decisions/explain-and-outage-diagnosis.md)
 - [Root, fresh volumes, HAProxy and `load` on a mesh in use](decisions/ordinary-mistakes.md)
@@ -308,7 +309,7 @@ Bugs:
 - [A released client with too small a group size still accepted two digests](bugs/released-client-group-size.md)
 - [A caller takes the verdicts of replaced machines (narrowed)](bugs/replaced-machines-answer.md)
 - [A node from an outdated admin/ admitted a revoked key](bugs/replacement-misses-revocation.md)
-- [A replacement withdraws no false revocation (open)](bugs/replacement-withdraws-no-revocation.md)
+- [A replacement withdraws no false revocation](bugs/replacement-withdraws-no-revocation.md)
 - [`identity request` failed for a directory without a certificate](bugs/request-before-first-certificate.md)
 - [A retirement handed over no report of a node that had just started](bugs/retirement-without-reports.md)
 - [Reads took twice their --timeout](bugs/revocation-survey-timeout.md)

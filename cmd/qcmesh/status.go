@@ -40,12 +40,19 @@ func newStatusCommand(global *globalOptions) *cobra.Command {
 	})
 }
 
-// checkSafeToStop reads name as a node's ID if it has that form, and otherwise as a host or a site.
+// checkSafeToStop reads name as a node's ID, and as a host or a site. If it is both, the check must pass for each.
 func checkSafeToStop(ctx context.Context, mesh *admin.Observer, name string) (admin.StopCheck, error) {
 	if _, err := topology.ParseNodeID(name); err != nil {
 		return mesh.CheckDomainSafeToStop(ctx, name)
 	}
 	id, err := mesh.ResolveNodeID(ctx, name)
+	if mesh.HasDomain(name) {
+		check, domainErr := mesh.CheckDomainSafeToStop(ctx, name)
+		if domainErr != nil || !check.SafeToStop || err != nil {
+			check.Reason = "as the name of a host or a site, " + check.Reason
+			return check, domainErr
+		}
+	}
 	if err != nil {
 		return admin.StopCheck{}, err
 	}

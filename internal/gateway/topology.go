@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector/directory"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -84,14 +87,15 @@ func (r *reader) fetchTopology() error {
 	for deadline := time.Now().Add(readTimeout); len(sources) < topologySourceCount; {
 		endpoints := slices.DeleteFunc(r.listEndpoints(), func(endpoint string) bool { return slices.Contains(sources, endpoint) })
 		ctx, cancel := context.WithDeadline(context.Background(), deadline)
-		response, source, err := callEndpoints(ctx, r, endpoints, verifierClient.GetTopology, &qcmeshv1.GetTopologyRequest{PlacementOffset: math.MaxInt32})
+		reply, source, err := callEndpoints(ctx, r, endpoints, callGetTopology, &qcmeshv1.GetTopologyRequest{PlacementOffset: math.MaxInt32})
 		cancel()
 		if err != nil && len(sources) == 0 {
 			return err
 		} else if err != nil {
 			break
 		}
-		r.joinTopology(response)
+		response := reply.response
+		r.joinTopology(reply.origin, response)
 		if newest == nil || cmp.Or(cmp.Compare(response.AddressBookVersion, newest.AddressBookVersion), cmp.Compare(response.EpochCount, newest.EpochCount)) > 0 {
 			newest, newestSource = response, source
 		}
@@ -103,8 +107,28 @@ func (r *reader) fetchTopology() error {
 	return nil //nolint:nilerr // Reads go on while only one verifier answers.
 }
 
+type topologyReply struct {
+	response *qcmeshv1.GetTopologyResponse
+	origin   directory.Origin
+}
+
+// callGetTopology also returns the node and the key that TLS has authenticated.
+func callGetTopology(verifier verifierClient, ctx context.Context, request *qcmeshv1.GetTopologyRequest) (*topologyReply, error) { //nolint:revive // It has the form of a method expression.
+	var leaf *x509.Certificate
+	response, err := verifier.GetTopology(credentials.WithServerCertificate(ctx, &leaf), request)
+	if err != nil {
+		return nil, err
+	}
+	if leaf == nil { // The transport has not named the server, so its revocations are permanent.
+		return &topologyReply{response, directory.Origin{Node: directory.UnnamedReporter}}, nil
+	}
+	server, identityErr := credentials.FromCertificate(leaf)
+	node, nodeErr := topology.ParseNodeID(server.Name)
+	return &topologyReply{response, directory.Origin{Node: node, KeyGeneration: server.KeyGeneration}}, cmp.Or(identityErr, nodeErr)
+}
+
 // joinTopology updates the directory that reads and verdicts share.
-func (r *reader) joinTopology(response *qcmeshv1.GetTopologyResponse) {
+func (r *reader) joinTopology(origin directory.Origin, response *qcmeshv1.GetTopologyResponse) {
 	nodes := make([]clientwire.Node, len(response.Nodes))
 	for index, node := range response.Nodes {
 		nodes[index] = clientwire.Node{ID: getNodeID(response, index), Endpoint: node.Endpoint, MinKeyGeneration: topology.KeyGeneration(node.MinKeyGeneration)}
@@ -112,7 +136,7 @@ func (r *reader) joinTopology(response *qcmeshv1.GetTopologyResponse) {
 			nodes[index].Endpoint = "" // the response has an endpoint of group 0 in its stead
 		}
 	}
-	r.http.Directory.SetNodes(response.AddressBookVersion, nodes)
+	r.http.Directory.SetReportedNodes(origin, response.AddressBookVersion, nodes)
 	if response.AddressBookVersion >= r.topology.Load().GetAddressBookVersion() {
 		r.topology.Store(response)
 	}

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"math"
 
@@ -61,12 +63,13 @@ func (s *server) InstallAddressBook(ctx context.Context, request *qcmeshv1.Insta
 }
 
 func (s *server) GetAddressBook(ctx context.Context, request *qcmeshv1.GetAddressBookRequest) (*qcmeshv1.GetAddressBookResponse, error) {
-	if s.loop.GetAddressBook().Version < request.GetMinVersion() {
-		return new(qcmeshv1.GetAddressBookResponse), nil
-	}
-	return callWorkingLoop(ctx, s, func(v *protocol.Verifier, done func(*qcmeshv1.GetAddressBookResponse, error)) {
+	response, err := callWorkingLoop(ctx, s, func(v *protocol.Verifier, done func(*qcmeshv1.GetAddressBookResponse, error)) {
 		done(&qcmeshv1.GetAddressBookResponse{SignedAddressBook: v.Log.GetSignedAddressBook().Signed}, nil)
 	})
+	if hash := sha256.Sum256(response.GetSignedAddressBook()); err == nil && bytes.Equal(hash[:], request.GetKnownHash()) {
+		response.SignedAddressBook = nil
+	}
+	return response, err
 }
 
 func (s *server) BeginRestore(ctx context.Context, request *qcmeshv1.BeginRestoreRequest) (*qcmeshv1.BeginRestoreResponse, error) {

@@ -55,9 +55,6 @@ func (v *Verifier) handleUnverifiedMessage(from host.Peer, encoded wire.Encoded)
 			return
 		}
 	default:
-		if gossip, isGossip := m.(*wire.Gossip); isGossip {
-			v.Log.RecordUnverifiedGossip(gossip)
-		}
 		v.Log.HandleUnverified(from, message)
 		v.Recovery.AnswerUnverified(from, message)
 		link.holdMessage(encoded)

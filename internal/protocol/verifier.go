@@ -166,6 +166,7 @@ func (v *Verifier) decodeMessage(from host.Peer, encoded wire.Encoded) wire.Mess
 }
 
 func (v *Verifier) handleVerifiedMessage(from host.Peer, encoded wire.Encoded) {
+	v.Log.ObserveSender(from.Node)
 	message := v.decodeMessage(from, encoded)
 	switch m := message.(type) {
 	case nil:

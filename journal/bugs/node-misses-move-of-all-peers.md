@@ -22,4 +22,10 @@ that command against the last of two copies at one address, and now reaches the 
 
 The request disappears 20 s after the last such announcement. At first it stayed until a restart, as a model noticed in a review (`TestNewerBookOfAnUnverifiedLinkIsForgotten`).
 
-**Tests.** `TestNodeWhosePeersHaveAllMovedAsksForTheAddressBook`. The scripts require recovery without a command, and are still expected to fail.
+**Fix.** Rehearsals are now separate meshes, so a copy with the real keys is a limit, and no longer the usual way to test a backup. A node asks an unverified link for its newer book, and takes it if
+the book moves that sender, leaves the node itself unchanged, and no machine that it displaces answers probes for 6 s. A copy's replacement of a running node is therefore still ignored.
+The price is the case rejected above: such a copy can now displace nodes that are down.
+
+The simulator's operator no longer looks for stranded nodes. It only does what each command does: it repeats a change until a majority of group 0 has it.
+
+**Tests.** `TestNodeWhosePeersHaveAllMovedTakesTheirAddressBook`, `TestCopyOfTheMeshDisplacesNoRunningNode`, and both scripts, now in `topology/`.

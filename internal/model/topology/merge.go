@@ -77,7 +77,8 @@ func (b *AddressBook) Merge(layout Layout, other *AddressBook) (*AddressBook, er
 	return merged, nil
 }
 
-// ListForeignNodes returns the nodes that other adds, moves or retires, or for which it admits another key than b does. A revocation alone admits none.
+// ListForeignNodes returns the nodes that other adds, moves or retires, for which it admits another key than b does,
+// or whose removed machines it declares stopped. A revocation alone admits none.
 func (b *AddressBook) ListForeignNodes(other *AddressBook) (nodes []NodeID) {
 	for node, address := range other.All() {
 		if own := b.Find(node); own == nil || own.isChangedBy(*address) {
@@ -93,5 +94,6 @@ func (a Address) isChangedBy(next Address) bool {
 	}
 	isMoved := a.API != next.API || a.Peer != next.Peer || a.Metrics != next.Metrics || a.Site != next.Site
 	hasSameKey := !a.Keys.AwaitsReplacement && a.Keys.MinGeneration == next.Keys.MinGeneration && a.Keys.Hash == next.Keys.Hash
-	return isMoved || !next.Keys.AwaitsReplacement && !hasSameKey
+	isDeclaredStopped := !next.Keys.MayStillRun && (a.Keys.MayStillRun || next.Keys.MinGeneration > a.Keys.MinGeneration)
+	return isMoved || isDeclaredStopped || !next.Keys.AwaitsReplacement && !hasSameKey
 }

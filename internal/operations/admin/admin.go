@@ -44,6 +44,8 @@ type Observer struct {
 	addresses topology.AddressBook
 	book      bookSource
 	http      *http.Client
+	// closeConnections is set for a follower's observer.
+	closeConnections func()
 	// keyHolder is the value of authority.KeyHolderHeader, or empty without the authority's key.
 	keyHolder string
 }
@@ -134,6 +136,9 @@ func openObserver(ctx context.Context, meshDirectory string, options Options, ne
 // Close closes the connections.
 func (o *Observer) Close() error {
 	o.http.CloseIdleConnections()
+	if o.closeConnections != nil {
+		o.closeConnections()
+	}
 	return nil
 }
 

@@ -89,6 +89,9 @@ func formatBookEntries(book *topology.AddressBook, nodes []topology.NodeID) stri
 		case address.Keys.LacksHash():
 			key = fmt.Sprintf("any key from generation %d", address.Keys.MinGeneration)
 		}
+		if address.Keys.MinGeneration > 0 && !address.Keys.MayStillRun {
+			key += ", every earlier machine confirmed stopped"
+		}
 		fmt.Fprintf(&text, "\n  %s: API %q, peer %q, %s", node, address.API, address.Peer, key)
 	}
 	return text.String()

@@ -2,9 +2,7 @@ package admin
 
 import (
 	"context"
-	"crypto/tls"
 	"crypto/x509"
-	"net/http/httptrace"
 	"slices"
 	"sync"
 
@@ -12,13 +10,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
-
-// withServerCertificate returns a context whose call stores the server's certificate in leaf.
-func withServerCertificate(ctx context.Context, leaf **x509.Certificate) context.Context {
-	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
-		*leaf = info.Conn.(*tls.Conn).ConnectionState().PeerCertificates[0]
-	}})
-}
 
 // completeAllowList adds to the admin directory's book the keys that it lacks, of the nodes that have answered.
 func (a *Admin) completeAllowList(ctx context.Context, statuses []statusReply) error {
@@ -29,7 +20,7 @@ func (a *Admin) completeAllowList(ctx context.Context, statuses []statusReply) e
 	for _, node := range nodes {
 		calls.Go(func() {
 			var leaf *x509.Certificate
-			if callEach(withServerCertificate(ctx, &leaf), &a.Observer, []topology.NodeID{node}, nodeClient.GetStatus, new(qcmeshv1.GetStatusRequest))[0].err != nil {
+			if callEach(credentials.WithServerCertificate(ctx, &leaf), &a.Observer, []topology.NodeID{node}, nodeClient.GetStatus, new(qcmeshv1.GetStatusRequest))[0].err != nil {
 				return
 			}
 			if server, err := credentials.FromCertificate(leaf); err == nil && server.Name == node.String() && !a.addresses.Find(node).Keys.IsRevoked(server.KeyGeneration) {

@@ -27,6 +27,23 @@ func newHTTPClient(config *tls.Config) *http.Client {
 	return &http.Client{Transport: transport}
 }
 
+// limitConnections makes client keep one connection per node, and returns a function that closes all of them, busy or not.
+// A dial outlives its call, so frequent calls would otherwise each leave a handshake open at a paused node.
+func limitConnections(client *http.Client) (closeAll func()) {
+	transport := client.Transport.(*http.Transport)
+	lifetime, closeAll := context.WithCancel(context.Background())
+	dialTLS := transport.DialTLSContext
+	transport.MaxConnsPerHost = 1
+	transport.DialTLSContext = func(_ context.Context, network, address string) (net.Conn, error) {
+		conn, err := dialTLS(lifetime, network, address)
+		if err == nil {
+			context.AfterFunc(lifetime, func() { _ = conn.(*tls.Conn).NetConn().Close() })
+		}
+		return conn, err
+	}
+	return closeAll
+}
+
 // startCallTimeout returns a context for calls to nodes that ends timeout after the first
 // lookup of their names, so that a slow name server does not make them look stopped. Timeout bounds both together.
 func (o *Observer) startCallTimeout(ctx context.Context, timeout time.Duration, nodes ...topology.NodeID) (context.Context, context.CancelFunc) {

@@ -3,7 +3,9 @@ package admin
 import (
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"testing"
 	"time"
@@ -43,4 +45,27 @@ func TestSurveyTimeoutStartsAfterTheNameLookup(t *testing.T) {
 			return
 		}
 	}
+}
+
+func TestFollowerKeepsOneHandshakeAtAPausedNodeUntilItIsClosed(t *testing.T) {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	mesh := &follower{options: Options{Timeout: 10 * time.Millisecond}, tlsConfig: new(tls.Config)}
+	observer := mesh.newObserver([]string{listener.Addr().String()})
+	for range 20 {
+		observer.fetchStatuses(t.Context(), observer.listNodes())
+	}
+	first, err := listener.Accept()
+	require.NoError(t, err)
+	defer first.Close()
+	require.NoError(t, listener.(*net.TCPListener).SetDeadline(time.Now().Add(100*time.Millisecond)))
+	if second, err := listener.Accept(); err == nil {
+		second.Close()
+		t.Fatal("the observer has opened a second connection")
+	}
+	require.NoError(t, observer.Close())
+	require.NoError(t, first.SetDeadline(time.Now().Add(DefaultTimeout/2)))
+	_, err = io.ReadAll(first)
+	require.NoError(t, err)
 }

@@ -71,6 +71,7 @@ func (f *follower) loadFiles() error {
 // newObserver returns an observer, without connections, whose nodes are at endpoints.
 func (f *follower) newObserver(endpoints []string) *Observer {
 	observer := &Observer{Options: f.options, http: newHTTPClient(f.revocations.RestrictConfig(f.tlsConfig))}
+	observer.closeConnections = limitConnections(observer.http)
 	for _, endpoint := range endpoints {
 		observer.addresses.Nodes = append(observer.addresses.Nodes, topology.Address{API: endpoint})
 	}
@@ -193,11 +194,11 @@ func pollLatestObserver(ctx context.Context, observers <-chan *Observer, interva
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	defer func() { observer.http.CloseIdleConnections() }()
+	defer func() { observer.Close() }()
 	for polls := time.Tick(interval); ; {
 		select {
 		case next := <-observers:
-			observer.http.CloseIdleConnections()
+			observer.Close()
 			observer = next
 		default:
 		}

@@ -3,6 +3,7 @@ package admin
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -108,11 +109,13 @@ func (e *Exporter) CopyEntries(ctx context.Context, page *qcmeshv1.ExportRegistr
 }
 
 // FetchAddressBook returns the newest address book of a majority of the owners, and so one with every
-// confirmed revocation. It returns nil if that book has a lower version than minVersion.
-func (e *Exporter) FetchAddressBook(ctx context.Context, anchor authority.Anchor, minVersion uint64) (newest authority.Signed, version uint64, err error) {
+// confirmed revocation. It returns nil if that is known, which may be nil itself, and has knownVersion.
+func (e *Exporter) FetchAddressBook(ctx context.Context, anchor authority.Anchor, known authority.Signed, knownVersion uint64) (newest authority.Signed, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	replies, request := make(chan reply[qcmeshv1.GetAddressBookResponse], len(e.owners)), &qcmeshv1.GetAddressBookRequest{MinVersion: minVersion}
+	var version uint64
+	knownHash := sha256.Sum256(known)
+	replies, request := make(chan reply[qcmeshv1.GetAddressBookResponse], len(e.owners)), &qcmeshv1.GetAddressBookRequest{KnownHash: knownHash[:]}
 	silent := *e.observer // One stopped owner is no reason for a message.
 	silent.ReportProgress = func(string, ...any) {}
 	for _, owner := range e.owners {
@@ -125,17 +128,19 @@ func (e *Exporter) FetchAddressBook(ctx context.Context, anchor authority.Anchor
 		result := <-replies
 		if signed := result.response.GetSignedAddressBook(); len(signed) > 0 {
 			var book *topology.AddressBook
-			if book, result.err = topology.OpenAddressBook(anchor, nil, signed); result.err == nil && book.Version >= max(minVersion, version) {
+			if book, result.err = topology.OpenAddressBook(anchor, nil, signed); result.err == nil && book.Version > version {
 				newest, version = signed, book.Version
 			}
+		} else if result.err == nil && knownVersion >= version {
+			newest, version = nil, knownVersion
 		}
 		if result.err != nil {
 			err = result.err
 		} else if missingCount--; missingCount == 0 {
-			return newest, version, nil
+			return newest, nil
 		}
 	}
-	return nil, 0, fmt.Errorf("read the address book: %w", markRetryable(err))
+	return nil, fmt.Errorf("read the address book: %w", markRetryable(err))
 }
 
 // ExportRegistry writes every entry that was chosen before the call, in the format of package registryexport.

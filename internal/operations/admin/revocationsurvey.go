@@ -94,7 +94,7 @@ func (s *revocationSurvey) askEndpoints(ctx context.Context) {
 
 func (s *revocationSurvey) askEndpoint(ctx context.Context, endpoint string) (isComplete bool) {
 	var leaf *x509.Certificate
-	ctx = withServerCertificate(ctx, &leaf)
+	ctx = credentials.WithServerCertificate(ctx, &leaf)
 	single := *s.observer
 	single.addresses = topology.AddressBook{Nodes: []topology.Address{{API: endpoint}}}
 	result := callEach(ctx, &single, single.listNodes(), nodeClient.GetTopology, &qcmeshv1.GetTopologyRequest{PlacementOffset: math.MaxUint32})[0]

@@ -328,6 +328,12 @@ func (o *Observer) CheckSafeToStop(ctx context.Context, id topology.NodeID) Stop
 	return o.checkPeersSuffice(id, owners)
 }
 
+// HasDomain reports whether a known host or site has name.
+func (o *Observer) HasDomain(name string) bool {
+	_, err := meshdirectory.FailureDomain{HostName: name, Site: name}.SelectNodes(&o.addresses)
+	return err == nil
+}
+
 // CheckDomainSafeToStop is CheckSafeToStop for all nodes of the host or site name together.
 func (o *Observer) CheckDomainSafeToStop(ctx context.Context, name string) (StopCheck, error) {
 	check, current := StopCheck{Node: name}, *o

@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -18,7 +20,9 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/base/fileowner"
+	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/registryexport"
@@ -27,6 +31,8 @@ import (
 
 const (
 	lockName = ".lock"
+	// abandonedBookFormat names an address book that the mesh has not continued, by the start of its hash.
+	abandonedBookFormat = "address-book-%.8x.bin"
 	// refreshInterval is how often Follow advances Manifest.CurrentAt while the log does not change.
 	refreshInterval = 10 * time.Second
 )
@@ -46,9 +52,15 @@ type Writer struct {
 	lock           *flock.Flock
 	reportProgress func(format string, arguments ...any)
 	// manifest is nil until the backup is complete. From then on, genesis does not change.
-	manifest    atomic.Pointer[Manifest]
-	genesis     registry.Genesis
-	bookVersion atomic.Uint64
+	manifest atomic.Pointer[Manifest]
+	genesis  registry.Genesis
+	// book is nil until one is saved.
+	book atomic.Pointer[savedBook]
+}
+
+type savedBook struct {
+	*topology.AddressBook
+	signed authority.Signed
 }
 
 // OpenWriter fails unless directory is missing, empty or has an intact backup.
@@ -106,13 +118,13 @@ func (w *Writer) loadBackup() error {
 		}
 	}
 	w.manifest.Store(manifest)
-	return w.loadBookVersion()
+	return w.loadAddressBook()
 }
 
-func (w *Writer) loadBookVersion() error {
-	_, book, err := readAddressBook(w.directory, w.genesis)
+func (w *Writer) loadAddressBook() error {
+	signed, book, err := readAddressBook(w.directory, w.genesis)
 	if err == nil {
-		w.bookVersion.Store(book.Version)
+		w.book.Store(&savedBook{book, signed})
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -160,19 +172,48 @@ func (w *Writer) Follow(ctx context.Context, meshDirectory string, options admin
 
 func (w *Writer) getProgress() Progress {
 	manifest := w.manifest.Load()
-	return Progress{Directory: w.directory, Mesh: manifest.Mesh, CurrentAt: manifest.CurrentAt, Log: manifest.Logs[len(manifest.Logs)-1], AddressBookVersion: w.bookVersion.Load()}
+	return Progress{Directory: w.directory, Mesh: manifest.Mesh, CurrentAt: manifest.CurrentAt, Log: manifest.Logs[len(manifest.Logs)-1], AddressBookVersion: w.getBook().Version}
 }
 
+func (w *Writer) getBook() *savedBook {
+	return cmp.Or(w.book.Load(), &savedBook{AddressBook: new(topology.AddressBook)})
+}
+
+// saveAddressBook compares contents, because a mesh that was rolled back together with its admin directory reuses versions.
 func (w *Writer) saveAddressBook(ctx context.Context, exporter *admin.Exporter) (isChanged bool, err error) {
-	signed, version, err := exporter.FetchAddressBook(ctx, w.genesis.Anchor, w.bookVersion.Load()+1)
+	saved := w.getBook()
+	signed, err := exporter.FetchAddressBook(ctx, w.genesis.Anchor, saved.signed, saved.Version)
 	if err != nil || signed == nil {
 		return false, err
+	}
+	book, err := topology.OpenAddressBook(w.genesis.Anchor, nil, signed)
+	switch {
+	case err != nil:
+		return false, err
+	case book.Version <= saved.Version && saved.Includes(book):
+		return false, nil // The owners that have answered lag, or were rolled back and have changed nothing since.
+	case book.Version <= saved.Version || topology.IsSameGeneration(book.Version, saved.Version) && !book.Includes(saved.AddressBook):
+		name := fmt.Sprintf(abandonedBookFormat, sha256.Sum256(saved.signed))
+		if err := atomicfile.WriteDurably(filepath.Join(w.directory, name), saved.signed); err != nil {
+			return false, err
+		}
+		w.reportProgress("warning: the mesh's address book does not continue version %d, so the mesh was rolled back; the backup keeps that one in %s%s",
+			saved.Version, name, describeLostRevocations(book, saved.AddressBook))
 	}
 	if err := atomicfile.WriteDurably(filepath.Join(w.directory, config.AddressBookFile), signed); err != nil {
 		return false, err
 	}
-	w.bookVersion.Store(version)
+	w.book.Store(&savedBook{book, signed})
 	return true, nil
+}
+
+// describeLostRevocations returns the end of a sentence about abandoned, or "" if current has all of its revocations.
+func describeLostRevocations(current, abandoned *topology.AddressBook) string {
+	nodes := slices.DeleteFunc(current.ListMissingRevocations(abandoned), func(node topology.NodeID) bool { return !current.Has(node) })
+	if len(nodes) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; keys that it revokes for %v are valid again, so run `qcmesh topology replace` for each", nodes)
 }
 
 // saveLog makes the mesh's log the last of the manifest. If that changes nothing else, it advances CurrentAt only beyond maxAge.
@@ -286,7 +327,7 @@ func (w *Writer) addLog(ctx context.Context, exporter *admin.Exporter) (LogFile,
 		return LogFile{}, err
 	}
 	if w.manifest.Load() == nil {
-		if err := w.loadBookVersion(); err != nil {
+		if err := w.loadAddressBook(); err != nil {
 			return LogFile{}, err
 		}
 		if _, err := w.saveAddressBook(ctx, exporter); err != nil {

@@ -151,13 +151,6 @@ func (l *Log) checkAddressBookConflict(signed authority.Signed) error {
 // GetAddressBook returns the newest address book, which is immutable.
 func (l *Log) GetAddressBook() *topology.AddressBook { return l.addressBook.book }
 
-// RecordUnverifiedGossip notes the address book version of a sender that may be a moved peer or a rehearsal's copy.
-func (l *Log) RecordUnverifiedGossip(m *wire.Gossip) {
-	if m.AddressBookVersion > l.addressBook.book.Version {
-		l.unverifiedBookVersion, l.unverifiedBookExpiry = m.AddressBookVersion, l.host.Now.Add(unverifiedBookTimeout)
-	}
-}
-
 // MayLackAddressBook reports whether an unverified link has recently announced a newer address book.
 func (l *Log) MayLackAddressBook() bool {
 	return l.unverifiedBookVersion > l.addressBook.book.Version && !l.host.IsDue(l.unverifiedBookExpiry)

@@ -43,6 +43,8 @@ type Log struct {
 	// unverifiedBookVersion is the last newer address book version that an unverified link has announced.
 	unverifiedBookVersion uint64
 	unverifiedBookExpiry  time.Time
+	offer                 offeredBook
+	nextOfferRequest      time.Time
 	gossip                gossipState
 	hasUnlistedLog        bool
 	fork                  forkState
@@ -176,6 +178,7 @@ func (l *Log) pruneStore() {
 // Tick handles timeouts and periodic work.
 func (l *Log) Tick() {
 	l.tickGossip()
+	l.tickOffer()
 	l.expireLaterRestores()
 	l.resendProofs()
 	l.driveBarriers()

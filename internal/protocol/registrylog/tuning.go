@@ -32,6 +32,9 @@ const (
 	suspicionTimeout = 5 * heartbeatInterval
 	// unverifiedBookTimeout exceeds the time between two heartbeats from one node to another.
 	unverifiedBookTimeout = 20 * heartbeatInterval
+	// offerProbeDuration exceeds a node's restart, and the backoff of a redial.
+	offerProbeDuration = 6 * time.Second
+	offerProbeInterval = 500 * time.Millisecond
 	// requiredRestoreTimeout lets a heartbeat reach every peer with an abandoned log. The
 	// requirement then ends, because another rollback may have erased that restore.
 	requiredRestoreTimeout = 20 * heartbeatInterval

@@ -218,24 +218,24 @@ func (p *process) installAddressBook(signed authority.Signed) {
 	})
 }
 
-// republishAddressBook is `topology activate`, which the operator runs if a change reached too
-// few nodes. It gives the book to one owner of each group at a time, and only to one that
-// has heard of it on an unverified link, and cannot get it from a peer at an address which it knows.
-func (m *mesh) republishAddressBook(version uint64) {
+// commitAddressBook is the end of each command that changes the address book. It repeats the book at the
+// owners of group 0 until a majority has stored it, and leaves every other node to the protocol.
+func (m *mesh) commitAddressBook(version uint64) {
 	if version != m.addressBook.Version {
 		return
 	}
-	hasBook := func(p *process) bool { return p != nil && p.verifier.Log.GetAddressBook().Version >= version }
-	informedGroups := make(map[topology.GroupID]bool)
-	for _, n := range m.listUnretiredNodes() {
-		p := n.findProcessAt(n.address, int(n.routes&1)) // Of two copies, the command reaches the one that peers reach.
-		if p == nil || hasBook(p) || !p.verifier.Log.MayLackAddressBook() {
-			continue
+	findProcess := func(n *node) *process { return n.findProcessAt(n.address, int(n.routes&1)) }
+	hasBook := func(n *node) bool {
+		p := findProcess(n)
+		return p != nil && p.verifier.Log.GetAddressBook().Version >= version
+	}
+	for _, n := range m.getOwners(topology.RegistryGroup) {
+		if m.countOwners(topology.RegistryGroup, hasBook) >= m.layout.Majority() {
+			return
 		}
-		if !informedGroups[n.group] && m.countOwners(n.group, func(peer *node) bool { return hasBook(peer.findAddressedProcess(p)) }) == 0 {
-			informedGroups[n.group] = true
+		if p := findProcess(n); p != nil && !hasBook(n) {
 			p.installAddressBook(m.signAddressBook())
 		}
 	}
-	m.schedule(time.Second, func() { m.republishAddressBook(version) })
+	m.schedule(time.Second, func() { m.commitAddressBook(version) })
 }

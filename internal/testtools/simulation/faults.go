@@ -146,7 +146,7 @@ func (m *mesh) repairEnvironment() {
 		n.repairRoutes()
 		n.start()
 	}
-	m.republishAddressBook(m.addressBook.Version)
+	m.commitAddressBook(m.addressBook.Version)
 }
 
 func (p *process) unblockSync() {

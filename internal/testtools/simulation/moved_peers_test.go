@@ -1,13 +1,13 @@
 package simulation
 
 import (
-	"strings"
 	"testing"
+	"time"
 )
 
-func TestNodeWhosePeersHaveAllMovedAsksForTheAddressBook(t *testing.T) {
+func TestNodeWhosePeersHaveAllMovedTakesTheirAddressBook(t *testing.T) {
 	runScenario(t, 5, 1, func(s *scenario) {
-		stopped, version := s.nodes[4], s.addressBook.Version
+		stopped := s.nodes[4]
 		stopped.crash()
 		for _, n := range s.nodes[:4] {
 			signed := s.placeNodes(n.id)
@@ -19,15 +19,27 @@ func TestNodeWhosePeersHaveAllMovedAsksForTheAddressBook(t *testing.T) {
 			s.runFor(3 * longWait)
 		}
 		stopped.start()
-		s.runFor(5 * longWait)
-		verifier := stopped.getProcess().verifier
-		if actual := verifier.Log.GetAddressBook().Version; actual != version {
-			t.Errorf("an unverified link changed the address book version from %d to %d", version, actual)
-		}
-		if waitingFor := verifier.Recovery.GetStatus().WaitingFor; !strings.Contains(waitingFor, "`qcmesh topology activate`") {
-			t.Errorf("WaitingFor is %q, expected the command that publishes the address book", waitingFor)
-		}
-		s.republishAddressBook(s.addressBook.Version)
 		s.waitUntilSettled()
+	})
+}
+
+func TestCopyOfTheMeshDisplacesNoRunningNode(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		// The copy's authority has moved a node that is down, and another that runs.
+		copied, down := s.addressBook.Clone(), s.nodes[0]
+		copied.Version++
+		for _, n := range s.nodes[:2] {
+			copied.Find(n.id).Peer = "elsewhere"
+		}
+		down.crash()
+		stray := startProcess(down, &disk{image: emptyImage, placement: placement{addressBook: meshAuthority.Sign(copied)}})
+		s.dropPackets(matchReceiver(s.nodes[1]), func(p *packet) bool { return p.from == stray })
+		s.runFor(20 * time.Second)
+		for _, n := range s.nodes[2:] {
+			if log := n.getProcess().verifier.Log; log.GetAddressBook().Version != s.addressBook.Version || !log.MayLackAddressBook() {
+				reportViolation("the address book", "%s has taken the book of a copy, or has not heard of it", n.id)
+			}
+		}
+		stray.crash()
 	})
 }

@@ -68,7 +68,7 @@ func TestNewerBookOfAnUnverifiedLinkIsForgotten(t *testing.T) {
 	runScenario(t, 5, 1, func(s *scenario) {
 		p := s.nodes[0].getProcess()
 		p.runEvent(func() {
-			p.verifier.Log.RecordUnverifiedGossip(&wire.Gossip{AddressBookVersion: s.addressBook.Version + 1})
+			p.verifier.Log.HandleUnverified(host.Peer{Node: s.nodes[1].id}, &wire.Gossip{AddressBookVersion: s.addressBook.Version + 1})
 		})
 		isReported := p.verifier.Log.MayLackAddressBook()
 		s.runFor(21 * time.Second)

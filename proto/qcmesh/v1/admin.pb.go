@@ -716,8 +716,8 @@ func (*InstallAddressBookResponse) Descriptor() ([]byte, []int) {
 
 type GetAddressBookRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The response is empty if the node's book has a lower version.
-	MinVersion    uint64 `protobuf:"varint,1,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"`
+	// The response is empty if the node's signed book has this SHA-256 hash.
+	KnownHash     []byte `protobuf:"bytes,1,opt,name=known_hash,json=knownHash,proto3" json:"known_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,11 +752,11 @@ func (*GetAddressBookRequest) Descriptor() ([]byte, []int) {
 	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *GetAddressBookRequest) GetMinVersion() uint64 {
+func (x *GetAddressBookRequest) GetKnownHash() []byte {
 	if x != nil {
-		return x.MinVersion
+		return x.KnownHash
 	}
-	return 0
+	return nil
 }
 
 type GetAddressBookResponse struct {
@@ -1707,10 +1707,10 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"K\n" +
 	"\x19InstallAddressBookRequest\x12.\n" +
 	"\x13signed_address_book\x18\x01 \x01(\fR\x11signedAddressBook\"\x1c\n" +
-	"\x1aInstallAddressBookResponse\"8\n" +
-	"\x15GetAddressBookRequest\x12\x1f\n" +
-	"\vmin_version\x18\x01 \x01(\x04R\n" +
-	"minVersion\"H\n" +
+	"\x1aInstallAddressBookResponse\"6\n" +
+	"\x15GetAddressBookRequest\x12\x1d\n" +
+	"\n" +
+	"known_hash\x18\x01 \x01(\fR\tknownHash\"H\n" +
 	"\x16GetAddressBookResponse\x12.\n" +
 	"\x13signed_address_book\x18\x01 \x01(\fR\x11signedAddressBook\"8\n" +
 	"\x13BeginRestoreRequest\x12!\n" +

@@ -91,12 +91,27 @@ func (d *Directory) GetMeshName() string {
 func (d *Directory) SetNodes(addressBookVersion uint64, nodes []clientwire.Node) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.joinNodes(report{reporter: unnamedReporter, addressBookVersion: addressBookVersion}, nodes)
+	d.joinNodes(report{reporter: UnnamedReporter, addressBookVersion: addressBookVersion}, nodes)
+}
+
+// SetReportedNodes is SetNodes for a list from the verifier origin, whose revocations can end with its key.
+func (d *Directory) SetReportedNodes(origin Origin, addressBookVersion uint64, nodes []clientwire.Node) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	addresses := make([]clientwire.Node, len(nodes))
+	for index, node := range nodes {
+		known := d.nodes[node.ID]
+		known.joinRevocation(report{reporter: origin.Node, keyGeneration: origin.KeyGeneration, addressBookVersion: addressBookVersion}, node.MinKeyGeneration)
+		d.nodes[node.ID], addresses[index] = known, clientwire.Node{ID: node.ID, Endpoint: node.Endpoint}
+	}
+	d.joinNodes(report{reporter: UnnamedReporter, addressBookVersion: addressBookVersion}, addresses)
 }
 
 // Origin is the verifier that sent a reply.
 type Origin struct {
 	Node topology.NodeID
+	// KeyGeneration is that of its TLS key.
+	KeyGeneration topology.KeyGeneration
 	// Link identifies the connection, and must be comparable.
 	Link any
 	// FollowsFailure means that the known addresses have led to no majority.
@@ -107,7 +122,7 @@ type Origin struct {
 func (d *Directory) JoinReply(origin Origin, reply *clientwire.LookupReply, isPage bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.joinNodes(report{origin.Node, origin.Link, reply.AddressBookVersion, origin.FollowsFailure}, reply.Nodes)
+	d.joinNodes(report{origin.Node, origin.Link, reply.AddressBookVersion, origin.FollowsFailure, origin.KeyGeneration}, reply.Nodes)
 	if d.NeedsMeshName && certificate.ValidateName("mesh", reply.MeshName) == nil {
 		d.meshName = reply.MeshName
 	}

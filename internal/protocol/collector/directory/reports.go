@@ -4,21 +4,25 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 )
 
-// unnamedReporter stands for the callers of SetNodes. It confirms no address, and withdraws no revocation.
-const unnamedReporter = ^topology.NodeID(0)
+// UnnamedReporter stands for the callers of SetNodes. It confirms no address, and withdraws no revocation.
+const UnnamedReporter = ^topology.NodeID(0)
 
 // report is the origin of a list of nodes. Any one verifier's report may be false.
 type report struct {
 	reporter topology.NodeID
-	// link identifies the connection. It is nil for unnamedReporter.
+	// link identifies the connection. It is nil for UnnamedReporter.
 	link               any
 	addressBookVersion uint64
 	// followsFailure means that the known addresses have led to no majority.
 	followsFailure bool
+	// keyGeneration is that of the reporter's TLS key.
+	keyGeneration topology.KeyGeneration
 }
 
 // supersedes reports whether r, if its reporter is honest, has every revocation that the same reporter had in
@@ -31,6 +35,8 @@ func (r report) supersedes(earlier report) bool {
 type revocationReport struct {
 	report
 	minKeyGeneration topology.KeyGeneration
+	// deniers has the slots of the node's peers that have lacked this revocation after that of the reporter's key.
+	deniers quorum.Slots
 }
 
 type knownNode struct {
@@ -53,14 +59,44 @@ func (n *knownNode) joinRevocation(r report, minKeyGeneration topology.KeyGenera
 	index := slices.IndexFunc(n.revocations, func(known revocationReport) bool { return known.reporter == r.reporter })
 	switch {
 	case index < 0 && minKeyGeneration > 0:
-		n.revocations = append(n.revocations, revocationReport{r, minKeyGeneration})
+		n.revocations = append(n.revocations, revocationReport{report: r, minKeyGeneration: minKeyGeneration})
 	case index >= 0 && (minKeyGeneration > n.revocations[index].minKeyGeneration || r.supersedes(n.revocations[index].report)):
-		n.revocations[index] = revocationReport{r, minKeyGeneration}
+		n.revocations[index] = revocationReport{report: r, minKeyGeneration: minKeyGeneration}
 	}
+	n.updateMinKeyGeneration()
+}
+
+func (n *knownNode) updateMinKeyGeneration() {
 	n.MinKeyGeneration = 0
 	for _, known := range n.revocations {
 		n.MinKeyGeneration = max(n.MinKeyGeneration, known.minKeyGeneration)
 	}
+}
+
+// dropOrphanedRevocations counts r against each revocation of node that it lacks, and whose reporter's own key has been revoked
+// by then. The command that did so had read every confirmed revocation, so one that a majority of the node's peers lacks afterwards
+// was never confirmed. No cut-off machine can deny one, because it does not know of the reporter's revocation.
+func (d *Directory) dropOrphanedRevocations(r report, node clientwire.Node) {
+	known, layout := d.nodes[node.ID], d.GetLayout()
+	if known.MinKeyGeneration <= node.MinKeyGeneration || r.link == nil || layout.Replicas == 0 || r.reporter == node.ID ||
+		layout.Group(r.reporter) != layout.Group(node.ID) || r.keyGeneration < d.nodes[r.reporter].MinKeyGeneration {
+		return
+	}
+	for index := range known.revocations {
+		revocation := &known.revocations[index]
+		isOrphaned := slices.ContainsFunc(d.nodes[revocation.reporter].revocations, func(removal revocationReport) bool {
+			return removal.minKeyGeneration > revocation.keyGeneration && removal.reporter == r.reporter
+		})
+		if isOrphaned && revocation.minKeyGeneration > node.MinKeyGeneration {
+			revocation.deniers |= bitset.Only(layout.Slot(r.reporter))
+		}
+	}
+	known.revocations = slices.DeleteFunc(known.revocations, func(revocation revocationReport) bool { return revocation.deniers.Count() >= layout.Majority() })
+	previous := known.MinKeyGeneration
+	if known.updateMinKeyGeneration(); known.MinKeyGeneration != previous {
+		known.setAddress(r, node.Endpoint, "")
+	}
+	d.nodes[node.ID] = known
 }
 
 // joinNode adds what r says of the node. A version that only one verifier has reported outranks no address for good.
@@ -69,7 +105,7 @@ func (n *knownNode) joinNode(r report, reported clientwire.Node) {
 	n.ID = reported.ID
 	n.joinRevocation(r, reported.MinKeyGeneration)
 	// A lookup reply has each address with its key. GetTopology may have a revocation before its address book does.
-	hasOtherKey := n.MinKeyGeneration != previousGeneration && r.reporter != unnamedReporter
+	hasOtherKey := n.MinKeyGeneration != previousGeneration && r.reporter != UnnamedReporter
 	isRepair := r.followsFailure && !n.isConfirmed && reported.MinKeyGeneration == n.MinKeyGeneration
 	switch {
 	case n.MinKeyGeneration.IsRetired():
@@ -82,9 +118,9 @@ func (n *knownNode) joinNode(r report, reported clientwire.Node) {
 		}
 	case r.addressBookVersion > n.addressBookVersion:
 		n.setAddress(r, n.Endpoint, n.previousEndpoint)
-	case !n.isConfirmed && r.reporter != unnamedReporter:
+	case !n.isConfirmed && r.reporter != UnnamedReporter:
 		n.addressBookVersion = r.addressBookVersion
-		if n.isConfirmed = n.reporter != r.reporter && n.reporter != unnamedReporter; n.isConfirmed {
+		if n.isConfirmed = n.reporter != r.reporter && n.reporter != UnnamedReporter; n.isConfirmed {
 			n.previousEndpoint = ""
 		}
 		n.reporter = r.reporter
@@ -116,6 +152,11 @@ func (d *Directory) joinNodes(r report, nodes []clientwire.Node) {
 		if known.MinKeyGeneration.IsRetired() {
 			d.retiredEndpoints[reported.Endpoint] = reported.ID
 		}
+	}
+	for _, reported := range nodes {
+		wasListed := d.nodes[reported.ID].Endpoint != ""
+		d.dropOrphanedRevocations(r, reported)
+		hasNewList = hasNewList || wasListed != (d.nodes[reported.ID].Endpoint != "")
 	}
 	if r.followsFailure && len(nodes) > 0 {
 		isReported := make(map[topology.NodeID]bool, len(nodes))

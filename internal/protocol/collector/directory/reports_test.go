@@ -28,3 +28,41 @@ func TestOnlyItsReporterWithdrawsARevocation(t *testing.T) {
 		require.Equal(t, "MinKeyGeneration after the report of "+name, node.MinKeyGeneration, test.expected)
 	}
 }
+
+func TestRevocationEndsOnceItsReporterIsRevokedAndAMajorityLacksIt(t *testing.T) {
+	const accused, reporter topology.NodeID = 1, 4
+	listNodes := func(revoked topology.NodeID) (nodes []clientwire.Node) {
+		for id := range topology.NodeID(5) {
+			nodes = append(nodes, clientwire.Node{ID: id, Endpoint: id.String()})
+		}
+		if revoked < 5 {
+			nodes[revoked].MinKeyGeneration = 7
+		}
+		return nodes
+	}
+	for name, test := range map[string]struct {
+		deniers []topology.NodeID
+		// revokedByDeniers is 5 for none.
+		revokedByDeniers topology.NodeID
+		expected         topology.KeyGeneration
+	}{
+		"a majority of its peers":           {[]topology.NodeID{0, 2, 3}, reporter, 0},
+		"two peers and the node itself":     {[]topology.NodeID{0, accused, 2, 2}, reporter, 7},
+		"two peers and the revoked key":     {[]topology.NodeID{0, 2, reporter}, reporter, 7},
+		"two peers and another group":       {[]topology.NodeID{0, 2, 8}, reporter, 7},
+		"peers that may be cut off as well": {[]topology.NodeID{0, 2, 3}, 5, 7},
+	} {
+		for _, isTopology := range []bool{false, true} {
+			d, origin := New(nil, 5), Origin{Node: reporter, Link: new(int)}
+			if isTopology {
+				d.SetReportedNodes(origin, 2, listNodes(accused))
+			} else {
+				d.JoinReply(origin, &clientwire.LookupReply{AddressBookVersion: 2, Nodes: listNodes(accused)}, false)
+			}
+			for _, denier := range test.deniers {
+				d.JoinReply(Origin{Node: denier, Link: new(int)}, &clientwire.LookupReply{AddressBookVersion: 3, Nodes: listNodes(test.revokedByDeniers)}, false)
+			}
+			require.Equal(t, "MinKeyGeneration after the reports of "+name, d.GetNode(accused).MinKeyGeneration, test.expected)
+		}
+	}
+}

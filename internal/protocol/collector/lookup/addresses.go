@@ -19,7 +19,7 @@ func (r *Resolver) RequestAddresses(g *linkpool.Group, link *linkpool.Link, key 
 
 // HandleAnnouncement takes the place of the lookup that the next vote on link would cause.
 func (r *Resolver) HandleAnnouncement(link *linkpool.Link, announcement *clientwire.LookupReply) {
-	r.directory.JoinReply(directory.Origin{Node: link.Node, Link: link}, &clientwire.LookupReply{AddressBookVersion: announcement.AddressBookVersion, Nodes: announcement.Nodes}, false)
+	r.directory.JoinReply(directory.Origin{Node: link.Node, KeyGeneration: link.GetKeyGeneration(), Link: link}, &clientwire.LookupReply{AddressBookVersion: announcement.AddressBookVersion, Nodes: announcement.Nodes}, false)
 	r.pool.LimitGroupVersions()
 	layout := r.directory.GetLayout()
 	if layout.Replicas == 0 {

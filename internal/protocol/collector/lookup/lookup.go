@@ -138,7 +138,7 @@ func (r *Resolver) HandleReply(link *linkpool.Link, reply *clientwire.LookupRepl
 		r.failLookupLink(l, outcome.Outcome{Err: err})
 		return
 	}
-	r.directory.JoinReply(directory.Origin{Node: link.Node, Link: link, FollowsFailure: l.followsFailure}, reply, l.isPage())
+	r.directory.JoinReply(directory.Origin{Node: link.Node, KeyGeneration: link.GetKeyGeneration(), Link: link, FollowsFailure: l.followsFailure}, reply, l.isPage())
 	if len(reply.Nodes) > 0 {
 		r.pool.LimitGroupVersions()
 	}

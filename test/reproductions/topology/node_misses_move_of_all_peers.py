@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # While node-4 is stopped, its four peers move to other hosts. It then starts at its own address, where they reach it.
 # Expected: it learns their addresses, and becomes ready. CONTROL=1 leaves node-3 at its address.
-from scenario_support import *
+from open.scenario_support import *
 
 
 def run_test(work_directory):

@@ -1,0 +1,7 @@
+package main
+
+func init() {
+	mutants = append(mutants, mutant{"an unverified link's address book that displaces a running node", []edit{
+		{"protocol/verifier.go", "v.Log.ObserveSender(from.Node)", ""},
+	}})
+}
