@@ -36,7 +36,7 @@ func (f *verifySession) HandleFrame(payload []byte) error {
 		f.sendOnLoop(clientwire.Response{ID: f.request.ID, Rejection: err.Error()})
 		return nil //nolint:nilerr // A rejected request leaves the connection open.
 	}
-	v.id, v.IsBacklogged = f.request.ID, f.request.IsBacklogged
+	v.id, v.IsBacklogged, v.IsRetry = f.request.ID, f.request.IsBacklogged, f.request.IsRetry
 	verifier.Coordinator.Verify(&v.Request)
 	return nil
 }

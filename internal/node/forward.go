@@ -25,7 +25,8 @@ type forwarder struct {
 func (s *server) newForwarder() *forwarder {
 	directory, tlsConfig := collector.NewDirectory(nil, s.layout.Replicas), s.config.Credentials.ClientConfig()
 	return &forwarder{directory: directory, Router: router.New(router.Config{
-		TLS: s.loop.GetNodeRevocations().RestrictConfig(tlsConfig), Directory: directory, Roots: router.NewRoots(tlsConfig.RootCAs, s.config.Credentials.LoadRoots, receipt.NewChecker),
+		TLS: s.loop.GetNodeRevocations().RestrictConfig(tlsConfig), Directory: directory, MeshName: s.config.Genesis.Anchor.Mesh,
+		Roots: router.NewRoots(tlsConfig.RootCAs, s.config.Credentials.LoadRoots, receipt.NewChecker),
 	})}
 }
 

@@ -32,7 +32,7 @@ type Permit struct {
 // RecordLoad adapts the window to the load of the certificate's answer. It must precede Release.
 func (p *Permit) RecordLoad(load clientwire.Load) {
 	p.caller.permits.release(func() {
-		p.caller.window.Adjust(time.Now(), admission.Answer{Load: load, OpenCount: p.caller.permitCount})
+		p.caller.window.Adjust(load, p.caller.permitCount)
 	})
 }
 

@@ -31,6 +31,7 @@ func (f *Feedback) GetLoad() (second clientwire.Load) {
 		second.QueueTime, highest.QueueTime = max(second.QueueTime, min(load.QueueTime, highest.QueueTime)), max(highest.QueueTime, load.QueueTime)
 		second.FairGap, highest.FairGap = max(second.FairGap, min(load.FairGap, highest.FairGap)), max(highest.FairGap, load.FairGap)
 		second.IsHeavy, highest.IsHeavy = second.IsHeavy || load.IsHeavy && highest.IsHeavy, highest.IsHeavy || load.IsHeavy
+		second.IsForgeryHeld, highest.IsForgeryHeld = second.IsForgeryHeld || load.IsForgeryHeld && highest.IsForgeryHeld, highest.IsForgeryHeld || load.IsForgeryHeld
 	}
 	return second
 }
@@ -38,6 +39,11 @@ func (f *Feedback) GetLoad() (second clientwire.Load) {
 // GetHighestLoad returns the load with the longest queue time.
 func (f *Feedback) GetHighestLoad() clientwire.Load {
 	return slices.MaxFunc(f[:], func(a, b clientwire.Load) int { return cmp.Compare(a.QueueTime, b.QueueTime) })
+}
+
+// GetGroupQueueTime returns the longest queue time, unless one owner is so far behind that clients should rather avoid it.
+func (f *Feedback) GetGroupQueueTime() time.Duration {
+	return min(f.GetHighestLoad().QueueTime, f.GetLoad().QueueTime+slowOwnerMargin)
 }
 
 // FindSlowOwner returns the owner whose queue time is far above the others', or the empty set.

@@ -1,6 +1,10 @@
 package admission
 
-import "time"
+import (
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+)
 
 // usage is what one identity asks of a Queue, without its repeats.
 type usage struct {
@@ -29,6 +33,9 @@ type fairShares struct {
 	peakRate    float64
 	sampledAt   time.Time
 	servedCount int
+	// lightQueueTime is that of the last light request. extraGap grows while it exceeds targetQueueTime, and otherwise shrinks.
+	lightQueueTime, extraGap time.Duration
+	behindAt                 time.Time
 }
 
 // isLight is the only definition of a light identity. Its client has no backlog, and it has few requests open or beyond
@@ -47,8 +54,19 @@ func (f *fairShares) getFairGap(now time.Time) time.Duration {
 	if !now.Before(f.congestedUntil) {
 		return 0
 	}
-	return scale(time.Second, min(fairGapFactor*f.countActive()/f.peakRate, maxGap.Seconds()))
+	return scale(time.Second, min(lightCostFactor/f.getShareRate(), (defaultFairGap+f.extraGap).Seconds()))
 }
+
+// getShareRate returns the calls per second of an equal share.
+func (f *fairShares) getShareRate() float64 { return shareFactor * f.peakRate / f.countActive() }
+
+// getBatchCount returns clientwire.Credit.CallCount.
+func (f *fairShares) getBatchCount() int {
+	return int(min(max(f.getShareRate()*creditPeriod.Seconds(), minBatchCount), MaxBatchCount))
+}
+
+// isBehind reports whether a request has lately waited for longer than it should.
+func (f *fairShares) isBehind(now time.Time) bool { return now.Sub(f.behindAt) < congestionPeriod }
 
 // recordCongestion extends the congestion by as long as it has lasted, so that a short one soon ends all pacing.
 func (f *fairShares) recordCongestion(now time.Time) {
@@ -74,11 +92,21 @@ func (f *fairShares) recordAdmission(now time.Time, u *usage) {
 	}
 }
 
-func (f *fairShares) recordService(now time.Time) {
+func (f *fairShares) recordService(now time.Time, load clientwire.Load) {
+	if load.QueueTime > targetQueueTime {
+		f.behindAt = now
+	}
 	f.round += shareFactor / f.countActive()
 	if elapsed := now.Sub(f.sampledAt); elapsed >= rateSampleInterval {
 		f.peakRate = max(float64(f.servedCount)/elapsed.Seconds(), f.peakRate*peakRateDecay)
+		change := -scale(elapsed, extraGapDecrease)
+		if f.lightQueueTime > targetQueueTime {
+			change = scale(rateSampleInterval, extraGapIncrease)
+		}
+		f.extraGap = min(max(f.extraGap+change, 0), maxFairGap-defaultFairGap)
 		f.sampledAt, f.servedCount = now, 0
 	}
-	f.servedCount++
+	if f.servedCount++; !load.IsHeavy {
+		f.lightQueueTime = load.QueueTime
+	}
 }

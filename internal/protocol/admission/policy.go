@@ -7,8 +7,9 @@
 //   - What a request consumes (CPU time, disk writes) passes a token bucket. An identity
 //     in debt is not read, so its excess waits in its own sockets, unparsed (rate.go).
 //   - Certificates wait for their signature checks in a Queue (queue.go), which serves light
-//     identities first (light.go), and limits sprayed keys (spray.go).
+//     identities first (light.go), and limits sprayed keys (spray.go) and forgeries (forgery.go).
 //   - Each answer reports its queue time, to which the sender adapts its Window (window.go, feedback.go).
+//   - Among thousands of identities, a heavy one instead waits for a credit (pacer.go), which an Issuer grants (credit.go).
 //
 // The package has no goroutine, clock or I/O, so the simulator runs it too. Only Policy and Account are
 // safe for concurrent use. journal/decisions/isolation.md and overload-control.md have the measurements.

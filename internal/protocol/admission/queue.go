@@ -3,6 +3,8 @@ package admission
 import (
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 )
@@ -13,8 +15,8 @@ type Request struct {
 	Key    Key
 	// AttemptID is equal at all owners that are asked for one vote, and differs between attempts.
 	AttemptID uint64
-	// IsVote is false for a request for a verdict. The other two are those of clientwire.VoteRequest.
-	IsVote, IsOptional, IsBacklogged bool
+	// IsVote is false for a request for a verdict. The others are those of clientwire.VoteRequest.
+	IsVote, IsOptional, IsBacklogged, IsRetry bool
 }
 
 // Key identifies a decision key within one verifier.
@@ -37,6 +39,8 @@ const (
 	HoldRepeat
 	// HoldSpray is a hold that the identity's further requests for the key would get too.
 	HoldSpray
+	// HoldForgery is a hold that further forgeries would get too.
+	HoldForgery
 )
 
 // Entry is the state of one request in a Queue. Its owner provides the memory.
@@ -85,6 +89,8 @@ type Queue[T any] struct {
 	senders map[string]*sender[T]
 	shares  fairShares
 	sprays  SprayFilter[Key]
+	// forgeries is the budget that the forgeries of all identities share.
+	forgeries *rate.Limiter
 	// keyCounts has the open requests, and repeatCounts the open repeats.
 	keyCounts    map[Key]int
 	repeatCounts map[keyAndSender[T]]int
@@ -101,7 +107,7 @@ type Queue[T any] struct {
 // NewQueue returns an empty queue whose requests count toward policy.
 func NewQueue[T any](policy *Policy) *Queue[T] {
 	return &Queue[T]{
-		policy: policy, shares: fairShares{open: &policy.pools[Certificates]},
+		policy: policy, shares: fairShares{open: &policy.pools[Certificates]}, forgeries: rate.NewLimiter(forgeryRate, forgeryBurst),
 		senders: make(map[string]*sender[T]), keyCounts: make(map[Key]int), repeatCounts: make(map[keyAndSender[T]]int),
 	}
 }
@@ -149,7 +155,7 @@ func (q *Queue[T]) Admit(now time.Time, e *Entry[T], request *Request) Decision 
 	e.isRepeat, s.usage.isBacklogged = isSprayed || q.keyCounts[e.key] > 0, request.IsBacklogged
 	e.isVote, e.Load = request.IsVote, clientwire.Load{IsHeavy: !q.shares.isLight(&s.usage)}
 	switch {
-	case isSprayed && !q.sprays.TakeTurn(now, e.key, request.Client, request.AttemptID):
+	case isSprayed && !q.sprays.TakeTurn(now, e.key, Attempt{request.Client, request.AttemptID, request.IsRetry}):
 		return q.reject(now, e, HoldSpray)
 	case request.IsOptional && q.isClassBehind(now, e.Load.IsHeavy):
 		return q.reject(now, e, Decline)
@@ -258,7 +264,7 @@ func (q *Queue[T]) Pop(now time.Time) (*Entry[T], Decision) {
 	case isHeld:
 		return e, q.reject(now, e, HoldIdentity)
 	case !e.isRepeat:
-		q.shares.recordService(now)
+		q.shares.recordService(now, e.Load)
 	}
 	e.Load.FairGap = q.shares.getFairGap(now)
 	return e, Serve

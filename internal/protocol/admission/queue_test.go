@@ -350,3 +350,56 @@ func TestShortCongestionEndsSoon(t *testing.T) {
 	q.now = q.now.Add(targetQueueTime)
 	require.Equal(t, "the fair gap after targetQueueTime", measureFairGap(0), 0)
 }
+
+func TestRetryOfASprayingIdentityGetsItsOwnTurn(t *testing.T) {
+	q := newTestQueue()
+	q.admitRound(0, "sprayer")
+	for q.popAll(); ; {
+		e := q.admitRound(0, "sprayer")
+		if e == nil {
+			break
+		}
+		q.popAll()
+		q.RecordReason(q.now, e, certificate.ReasonBelowThreshold)
+		q.Release(e)
+	}
+	_, first := q.submit(Request{Client: "sprayer", AttemptID: 1, IsRetry: true})
+	_, second := q.submit(Request{Client: "sprayer", AttemptID: 2, IsRetry: true})
+	require.Equal(t, "the decisions on two retries", []Decision{first, second}, []Decision{Serve, HoldSpray})
+}
+
+// countServedForgeries sends 1,000 forgeries a second for 10 s.
+func (q *testQueue) countServedForgeries(getClient func(index uint64) string) (servedCount int) {
+	for index := range uint64(10_000) {
+		q.now = q.now.Add(time.Millisecond)
+		e := q.admitNewKey(getClient(index))
+		e.GetAccount().RecordActivity(q.now)
+		q.popAll()
+		if q.AdmitForgery(q.now, e) == Serve {
+			servedCount++
+		}
+		q.Release(e)
+	}
+	return servedCount
+}
+
+func TestForgeriesShareOneRateBesideOtherIdentities(t *testing.T) {
+	require.Equal(t, "the served forgeries of a lone identity", newTestQueue().countServedForgeries(spreadOver(1)), 10_000)
+	if count, maxCount := newTestQueue().countServedForgeries(spreadOver(100)), 1+forgeryBurst+10*forgeryRate; count > maxCount || count < maxCount*9/10 {
+		t.Errorf("%d forgeries of 100 identities were served, expected just under %d", count, maxCount)
+	}
+}
+
+func TestHeldForgeriesPauseOnlyTheirIdentity(t *testing.T) {
+	q := newTestQueue()
+	bystander := q.policy.GetAccount("bystander")
+	bystander.RecordActivity(q.now)
+	q.waitForWorkers(maxOptionalQueueTime)
+	for range 100 {
+		e := q.admitNewKey("forger")
+		require.Equal(t, "the decision of a busy owner", q.AdmitForgery(q.now, e), HoldForgery)
+		require.Equal(t, "IsForgeryHeld", e.Load.IsForgeryHeld, true)
+	}
+	isPaused := func(account *Account) bool { return account.GetResumeTime().After(q.now) }
+	require.Equal(t, "whether the forger and the bystander are paused", []bool{isPaused(q.policy.GetAccount("forger")), isPaused(bystander)}, []bool{true, false})
+}

@@ -43,13 +43,13 @@ func (s *schedule[T]) peekEntry() *Entry[T] {
 }
 
 // popEntry removes the next entry. If that ends the turn of a list with further entries, it also returns that
-// list. A turn has up to maxBatchCount entries, so that the answers to a client's batch share a packet.
+// list. A turn has up to MaxBatchCount entries, so that the answers to a client's batch share a packet.
 func (s *schedule[T]) popEntry() (e *Entry[T], unscheduled *entryList[T]) {
 	list := s.lists[s.nextIndex]
 	e = list.pop()
 	if list.servedCount++; list.head == nil {
 		s.endTurn()
-	} else if list.servedCount == maxBatchCount {
+	} else if list.servedCount == MaxBatchCount {
 		return e, s.endTurn()
 	}
 	return e, nil

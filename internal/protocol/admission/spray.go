@@ -19,11 +19,35 @@ type SprayFilter[K comparable] struct {
 	sprays        map[K]*spray
 }
 
+// Attempt identifies the requests that one call sends together.
+type Attempt struct {
+	Client string
+	ID     uint64
+	// IsRetry is that of clientwire.VoteRequest.
+	IsRetry bool
+}
+
+// spray limits retries apart from first attempts. So a call that waits for its verdict gets one, also if its own identity sprays the key.
 type spray struct {
-	endAt time.Time
+	endAt                  time.Time
+	firstAttempts, retries sprayLimit
+}
+
+type sprayLimit struct {
 	// limiter bounds the turns of all identities together.
 	limiter *rate.Limiter
 	turns   map[string]sprayTurn
+}
+
+func newSprayLimit(turnRate rate.Limit) sprayLimit {
+	return sprayLimit{rate.NewLimiter(turnRate, turnBurst), make(map[string]sprayTurn)}
+}
+
+func (s *spray) getLimit(attempt Attempt) *sprayLimit {
+	if attempt.IsRetry {
+		return &s.retries
+	}
+	return &s.firstAttempts
 }
 
 // sprayTurn counts the requests of one attempt, which asks an owner again after a decline or a disagreement.
@@ -43,24 +67,26 @@ func (f *SprayFilter[K]) IsSprayed(now time.Time, key K) bool {
 	return s != nil && now.Before(s.endAt)
 }
 
-// TakeTurn reports whether a request of client for a sprayed key is served.
-func (f *SprayFilter[K]) TakeTurn(now time.Time, key K, client string, attemptID uint64) (isServed bool) {
+// TakeTurn reports whether a request of attempt for a sprayed key is served.
+func (f *SprayFilter[K]) TakeTurn(now time.Time, key K, attempt Attempt) (isServed bool) {
 	s := f.sprays[key]
-	turn := s.turns[client]
-	if !now.Before(turn.endAt) && s.limiter.AllowN(now, 1) {
-		turn = sprayTurn{endAt: now.Add(sprayPeriod), attemptID: attemptID}
-	} else if !now.Before(turn.endAt) || turn.attemptID != attemptID || turn.requestCount >= clientwire.MaxRequestsPerAttempt {
+	limit := s.getLimit(attempt)
+	turn := limit.turns[attempt.Client]
+	if !now.Before(turn.endAt) && limit.limiter.AllowN(now, 1) {
+		turn = sprayTurn{endAt: now.Add(sprayPeriod), attemptID: attempt.ID}
+	} else if !now.Before(turn.endAt) || turn.attemptID != attempt.ID || turn.requestCount >= clientwire.MaxRequestsPerAttempt {
 		s.endAt = now.Add(sprayPeriod)
 		return false
 	}
 	turn.requestCount++
-	s.turns[client] = turn
+	limit.turns[attempt.Client] = turn
 	return true
 }
 
-// RecordHold notes that an owner has answered client with HoldSpray. It retains key.
-func (f *SprayFilter[K]) RecordHold(now time.Time, key K, client string) {
-	f.extendSpray(now, key, collectorTurnRate).turns[client] = sprayTurn{endAt: now.Add(sprayPeriod), requestCount: clientwire.MaxRequestsPerAttempt}
+// RecordHold notes that an owner has answered attempt with HoldSpray. It retains key.
+func (f *SprayFilter[K]) RecordHold(now time.Time, key K, attempt Attempt) {
+	limit := f.extendSpray(now, key, collectorTurnRate).getLimit(attempt)
+	limit.turns[attempt.Client] = sprayTurn{endAt: now.Add(sprayPeriod), requestCount: clientwire.MaxRequestsPerAttempt}
 }
 
 func (f *SprayFilter[K]) recordRefusal(now time.Time, key K) {
@@ -81,7 +107,7 @@ func (f *SprayFilter[K]) extendSpray(now time.Time, key K, turnRate rate.Limit) 
 		f.sprays = make(map[K]*spray)
 	}
 	if !f.IsSprayed(now, key) {
-		f.sprays[key] = &spray{limiter: rate.NewLimiter(turnRate, turnBurst), turns: make(map[string]sprayTurn)}
+		f.sprays[key] = &spray{firstAttempts: newSprayLimit(turnRate), retries: newSprayLimit(turnRate)}
 	}
 	f.sprays[key].endAt = now.Add(sprayPeriod)
 	return f.sprays[key]

@@ -27,14 +27,17 @@ const (
 	LightBurst = 4
 	// With twice as many beyond its share, Poisson arrivals at half of that share are almost always light.
 	maxLightExcess = 2 * LightBurst
-	// fairGapFactor lets clients send less than the peak rate, which is noisy, so that a backlog drains.
-	fairGapFactor = 1.4
+	// lightCostFactor is how much more a light client's call costs than one of a batch. It has its own packets, to all owners.
+	lightCostFactor = 1.5
+	// The rate of a burst's first second is no measure of the capacity. So the fair gap exceeds defaultFairGap only as far as light
+	// identities keep waiting. These are its changes per second.
+	extraGapIncrease, extraGapDecrease = 0.15, 0.05
 	// shareFactor allows for the optional requests, which only a light identity sends to a busy owner.
 	shareFactor = 1.5
 	// congestionPeriod outlasts the moments in which the queue of a saturated verifier is empty.
 	congestionPeriod = 500 * time.Millisecond
-	// maxGap limits 10,000 identities to 3,300 requests a second. Each of them is thus seen in an activePeriod.
-	maxGap, activePeriod = 3 * time.Second, 3 * time.Second
+	// maxFairGap limits 10,000 identities to 3,300 requests a second. Each of them is thus seen in an activePeriod.
+	maxFairGap, activePeriod = 3 * time.Second, 3 * time.Second
 	// The peak rate falls by 40% a second.
 	rateSampleInterval, peakRateDecay = 100 * time.Millisecond, 0.95
 )
@@ -45,6 +48,16 @@ const (
 	sprayRefusalCount, sprayPeriod = 128, time.Second
 	// These are the attempts per second and key. A collector's are fewer, because every verifier may forward a spray.
 	ownerTurnRate, collectorTurnRate, turnBurst = 128, 16, 32
+)
+
+// Forgeries (forgery.go).
+const (
+	// forgeryRate and forgeryBurst are the forgeries that an owner refuses while several identities are active.
+	forgeryRate, forgeryBurst = 200, 200
+	// costHeldForgery lets an identity that ignores the holds send 250 forgeries a second for each thread.
+	costHeldForgery = 2 * time.Millisecond
+	// ForgeryBackoff is the mean time for which a client holds its forgeries after an owner has held one.
+	ForgeryBackoff = time.Second
 )
 
 // The window (window.go, feedback.go).
@@ -58,18 +71,36 @@ const (
 	// Each answer changes a heavy identity's window by at most one of these.
 	maxWindowDecrease, windowIncrease = 0.5, 0.125
 
-	// A paced backlog sends up to maxBatchCount requests together, if their tokens take at most maxBatchDelay.
-	maxBatchCount, maxBatchDelay = 4, time.Second
-	// firstGapFactor exceeds 1, so that the queue of a burst's start drains.
-	firstGapFactor = 2.5
-	// Larger values of these make the queue time oscillate, because a client learns of it once per batch.
-	gapGain, gapDecreasePerSecond = 1, 0.4
-	// Below minGap, the window limits the rate more than the gap does.
-	minGap = targetQueueTime / maxBatchCount
-	// maxJitter, in gaps per answer, spreads the batches of all clients over the time between two.
-	maxJitter = 1.25
-
 	slowOwnerMargin = 20 * time.Millisecond
 	// FallbackDelay and CongestedFallbackDelay are the results of Feedback.GetFallbackDelay.
 	FallbackDelay, CongestedFallbackDelay = 100 * time.Millisecond, longWaitFactor * minHeldQueueTime
 )
+
+// Pacing (pacer.go) and credits (credit.go).
+const (
+	// Below minFairGap, an equal share is a window of several calls.
+	minFairGap = targetQueueTime / LightBurst
+	// defaultFairGap applies to the calls before a client's first answer from a congested group.
+	defaultFairGap = 300 * time.Millisecond
+	// Poisson arrivals at a third of the share almost never exceed maxLightCallExcess. maxCallExcess bounds how long a client stays heavy.
+	maxLightCallExcess, maxCallExcess = 5, 8
+
+	// A credit is for as many calls as an equal share has in creditPeriod, within these bounds. A packet costs an owner almost as much as a vote.
+	minBatchCount, MaxBatchCount, creditPeriod = 2, 16, 2500 * time.Millisecond
+	// The number of an owner's credits changes by at most one of these for each that is returned.
+	creditIncrease, maxCreditDecrease  = 0.125, 0.5
+	initialCreditLimit, maxCreditLimit = 4, 1024
+	// delayWeight converts the delay of a credit to a queue time.
+	delayWeight = 0.75
+	// maxCreditsPerIdentity allows for several processes, or forwarders, with one identity.
+	maxCreditsPerIdentity = 8
+	// A credit counts until leaseFactor times the mean duration has passed, and at least for minLease.
+	leaseFactor, minLease = 3, 100 * time.Millisecond
+	// The mean duration is over about creditDurationWeight credits, none of which counts for more than maxCreditDuration.
+	creditDurationWeight, maxCreditDuration = 8, 500 * time.Millisecond
+	creditTimeoutFactor, maxCreditWait      = 3, 2 * creditPeriod
+)
+
+func scale(duration time.Duration, factor float64) time.Duration {
+	return time.Duration(float64(duration) * factor)
+}

@@ -39,10 +39,12 @@ type RequestID uint64
 type Load struct {
 	// QueueTime is how long the request has waited for a signature worker or a disk read.
 	QueueTime time.Duration
-	// FairGap is somewhat over the time between requests that gives all identities an equal share. It is 0 without congestion.
+	// FairGap is the mean time between calls up to which an identity stays light. It is 0 without congestion.
 	FairGap time.Duration
 	// IsHeavy describes the request's identity.
 	IsHeavy bool
+	// IsForgeryHeld means that the request is held as one of too many forgeries.
+	IsForgeryHeld bool
 }
 
 // LoadNormal is the load of an idle verifier.
@@ -53,6 +55,7 @@ func (l *Load) Code(c *codec.Coder) {
 	codec.Uint(c, &l.QueueTime)
 	codec.Uint(c, &l.FairGap)
 	c.Bool(&l.IsHeavy)
+	c.Bool(&l.IsForgeryHeld)
 }
 
 // Message is a message of VoteProtocol.
@@ -72,6 +75,8 @@ const (
 	kindLookup
 	kindLookupReply
 	kindPing
+	kindCreditRequest
+	kindCredit
 )
 
 // Append appends the frame of message to buffer.
@@ -109,6 +114,10 @@ func (d *Decoder) Decode(frame []byte) (Message, error) {
 		message = new(LookupReply)
 	case kindPing:
 		message = new(Ping)
+	case kindCreditRequest:
+		message = new(CreditRequest)
+	case kindCredit:
+		message = new(Credit)
 	default:
 		return nil, fmt.Errorf("%w: unknown message kind %d", codec.ErrMalformed, frame[0])
 	}

@@ -8,15 +8,16 @@ import (
 // Request asks one verifier for a verdict.
 type Request struct {
 	ID RequestID
-	// IsBacklogged is that of VoteRequest.
-	IsBacklogged bool
-	Certificate  *certificate.Certificate
+	// IsBacklogged and IsRetry are those of VoteRequest.
+	IsBacklogged, IsRetry bool
+	Certificate           *certificate.Certificate
 }
 
 // Code implements codec.Value.
 func (r *Request) Code(c *codec.Coder) {
 	codec.Uint(c, &r.ID)
 	c.Bool(&r.IsBacklogged)
+	c.Bool(&r.IsRetry)
 	codec.Certificate(r.Certificate, c)
 }
 

@@ -65,7 +65,7 @@ func New(config Config) *Collector {
 	c := &Collector{Config: config, clock: new(timing.Clock), requestIDs: newRequestIDSource(config.Random), proofs: make(proofCache)}
 	c.attempts.byID = make(map[clientwire.RequestID]*attempt)
 	c.pool = linkpool.New(c.clock, config.Directory, config.Environment, config.Random)
-	c.flows = flow.NewController(c.clock, config.Random)
+	c.flows = flow.NewController(c.clock, config.Random, c.pool)
 	c.lookups = lookup.NewResolver(lookup.Config{
 		Clock: c.clock, Directory: config.Directory, Pool: c.pool, Random: config.Random,
 		IssueID: c.requestIDs.issueID, HandleAddresses: c.applyNewerAddresses,

@@ -29,7 +29,9 @@ func (c *Collector) askEndpoint(call *Call) {
 
 func (c *Collector) sendCoordinated(a *attempt, slot int, link *Link) {
 	a.phase, a.awaited[slot] = phaseCoordinated, link
-	c.frame = c.coder.Append(c.frame[:0], &clientwire.Request{ID: a.id, Certificate: a.call.Certificate, IsBacklogged: a.flow != nil && a.flow.IsBacklogged()})
+	c.frame = c.coder.Append(c.frame[:0], &clientwire.Request{
+		ID: a.id, Certificate: a.call.Certificate, IsBacklogged: a.flow != nil && a.flow.IsBacklogged(), IsRetry: a.call.isRetry(),
+	})
 	c.pool.Send(link, c.frame)
 }
 
@@ -44,6 +46,9 @@ func (c *Collector) handleResponse(link *Link, frame []byte) error {
 	case a == nil:
 	case response.Rejection != "":
 		c.endAttempt(a, outcome.NewRejection(link.Endpoint, response.Rejection))
+	case response.Load.IsForgeryHeld:
+		c.recordForgeryHold(a.call)
+		c.endAttempt(a, outcome.NewHold(certificate.ReasonOverloaded))
 	case response.Result.Reason == certificate.ReasonNoMajority:
 		c.failSlot(a, slot, outcome.Outcome{Result: response.Result})
 	case response.Result.Reason == certificate.ReasonUnknownCommittee && a.flow != nil:

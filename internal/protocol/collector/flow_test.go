@@ -61,14 +61,17 @@ func TestGroupWithoutAMajorityGetsOneAttemptAtATime(t *testing.T) {
 			h := newConnectedHarness(t)
 			calls := h.startCalls(200)
 			failFor := func(duration time.Duration) (attemptCount int) {
+				ids := make(map[clientwire.RequestID]bool)
 				for end := h.clock.Now().Add(duration); h.clock.Now().Before(end); {
 					requests := h.waitForRequests()
 					votes := selectRequests[*clientwire.VoteRequest](requests)
-					attemptCount += len(votes) / testReplicas
+					for _, vote := range votes {
+						ids[vote.id] = true
+					}
 					h.answerLookups(selectRequests[*clientwire.Lookup](requests))
 					h.abstain(votes, abstention)
 				}
-				return attemptCount
+				return len(ids)
 			}
 			failFor(5 * time.Second)
 			if count := failFor(20 * time.Second); count < 13 || count > 40 {

@@ -17,7 +17,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
-const testReplicas = 5
+const testReplicas, testBatchCount = 5, 8
 
 // request is a frame that the collector has sent. message is nil in the coordinated protocol.
 type request struct {
@@ -30,7 +30,7 @@ type request struct {
 type harness struct {
 	*Collector
 	t                                  *testing.T
-	requests                           []request
+	requests, creditRequests           []request
 	pings                              []ping
 	links, stalledLinks, resumingLinks []*Link
 	// These are what the verifiers report.
@@ -102,6 +102,9 @@ func (e environment) Send(link *Link, frame []byte) {
 			sent.id = m.ID
 		case *clientwire.Lookup:
 			sent.id = m.ID
+		case *clientwire.CreditRequest:
+			e.creditRequests = append(e.creditRequests, sent)
+			return
 		case *clientwire.Ping:
 			e.pings = append(e.pings, ping{link.Node, e.clock.Now()})
 			return
@@ -139,10 +142,25 @@ func (h *harness) advanceTime(duration time.Duration) {
 	h.SetTime(end)
 }
 
-// waitForRequests advances the time to the next frames, and returns them.
+// grantCredits answers each request for a credit with one for testBatchCount calls.
+func (h *harness) grantCredits() {
+	for _, sent := range h.takeCreditRequests() {
+		if sent.message.(*clientwire.CreditRequest).NeedsCredit {
+			h.reply(sent, &clientwire.Credit{CallCount: testBatchCount})
+		}
+	}
+}
+
+func (h *harness) takeCreditRequests() []request {
+	taken := h.creditRequests
+	h.creditRequests = nil
+	return taken
+}
+
+// waitForRequests grants credits and advances the time until there are other frames, and returns them.
 func (h *harness) waitForRequests() []request {
 	h.t.Helper()
-	for len(h.requests) == 0 {
+	for h.grantCredits(); len(h.requests) == 0; h.grantCredits() {
 		next, isWaiting := h.GetNextTick()
 		if !isWaiting {
 			h.t.Fatal("the collector has no timer, expected it to send a request")

@@ -28,6 +28,16 @@ func ConvertToHold(err error) *certificate.Result {
 	return &hold
 }
 
+func (c *Collector) recordForgeryHold(call *Call) {
+	call.IsForgery = true
+	c.flows.RecordForgeryHold(call.Client)
+}
+
+// NeedsForgeryCheck reports whether the driver should set IsForgery of call, which has not started.
+func (c *Collector) NeedsForgeryCheck(call *Call) bool {
+	return call.PrecheckedMesh == "" && c.flows.AreForgeriesHeld(call.Client)
+}
+
 // nameGroup adds the key's owners to the hold or the error with which call has finished.
 func (call *Call) nameGroup() {
 	switch {

@@ -5,12 +5,14 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
-// busyLoad paces a client with a gap of 100 ms.
+// busyLoad paces a client.
 var busyLoad = clientwire.Load{QueueTime: 100 * time.Millisecond, FairGap: 100 * time.Millisecond, IsHeavy: true}
 
 // newPacedHarness returns a collector whose last call was declined by two owners, and decided by three busy ones.
@@ -21,25 +23,83 @@ func newPacedHarness(t *testing.T) *harness {
 	return h
 }
 
-func TestPacedBacklogSendsABatchToOneMajority(t *testing.T) {
+// newHeavyHarness returns a paced collector with about 100 waiting calls, and its request for a credit.
+func newHeavyHarness(t *testing.T) (*harness, request) {
 	h := newPacedHarness(t)
 	h.startCalls(100)
-	h.advanceTime(4*busyLoad.FairGap - 1)
+	h.endorse(h.takeRequests(), busyLoad)
 	h.requireVoteRequests(0, 0)
-	h.advanceTime(1)
-	required, _ := h.takeVoteRequests()
-	counts := make(map[*Link]int)
+	return h, h.requireCreditRequest(clientwire.CreditRequest{NeedsCredit: true})
+}
+
+func (h *harness) requireCreditRequest(expected clientwire.CreditRequest) request {
+	h.t.Helper()
+	requests := h.takeCreditRequests()
+	require.Equal(h.t, "the number of credit requests", len(requests), 1)
+	require.Equal(h.t, "the credit request", *requests[0].message.(*clientwire.CreditRequest), expected)
+	return requests[0]
+}
+
+func TestCreditSendsABatchToOneMajorityAndReturnsWithItsLoad(t *testing.T) {
+	h, issuer := newHeavyHarness(t)
+	h.reply(issuer, &clientwire.Credit{CallCount: testBatchCount, SlowOwner: bitset.Only(2)})
+	required, _ := h.requireVoteRequests(3*testBatchCount, 0)
+	counts := make(map[topology.NodeID]int)
 	for _, sent := range required {
-		counts[sent.link]++
+		counts[sent.link.Node]++
 		require.Equal(t, "IsBacklogged", sent.message.(*clientwire.VoteRequest).IsBacklogged, true)
 	}
-	require.Equal(t, "the numbers of required requests and of their owners", []int{len(required), len(counts)}, []int{4 * 3, 3})
+	require.Equal(t, "the number of owners, and the slow owner's requests", []int{len(counts), counts[2]}, []int{3, 0})
+	h.endorse(required[1:], busyLoad)
+	require.Equal(t, "the credit requests while a call is open", len(h.takeCreditRequests()), 0)
+	h.endorse(required[:1], busyLoad)
+	next := h.requireCreditRequest(clientwire.CreditRequest{NeedsCredit: true, HasLoad: true, QueueTime: busyLoad.QueueTime})
+	require.Equal(t, "whether the credit returns to its issuer", next.link == issuer.link, true)
+	h.requireVoteRequests(0, 0)
+}
+
+func TestCreditSkipsCallsThatWouldExpire(t *testing.T) {
+	h, issuer := newHeavyHarness(t)
+	for _, timeout := range []time.Duration{time.Millisecond, time.Second, time.Second} {
+		h.startCall(true, timeout)
+	}
+	h.reply(issuer, &clientwire.Credit{CallCount: testBatchCount, Duration: 10 * time.Millisecond, NeedsAllOwners: true})
+	h.requireVoteRequests(2*3, 2*2)
+}
+
+func TestSilentIssuerDelaysAClientOnlyUntilATimeout(t *testing.T) {
+	h, issuer := newHeavyHarness(t)
+	h.advanceTime(3 * admission.MaxBatchCount * busyLoad.FairGap)
+	h.requireVoteRequests(3*admission.LightBurst, 0)
+	next := h.requireCreditRequest(clientwire.CreditRequest{NeedsCredit: true})
+	require.Equal(t, "whether the client asks the same issuer", next.link == issuer.link, false)
+	h.reply(issuer, &clientwire.Credit{CallCount: testBatchCount})
+	h.requireVoteRequests(0, 0)
+}
+
+func TestNewCallPassesTheBacklogOnceItsClientIsLight(t *testing.T) {
+	h, _ := newHeavyHarness(t)
+	h.advanceTime(10 * busyLoad.FairGap)
+	call := h.startCall(true, time.Minute)
+	h.endorse(h.takeRequests(), busyLoad)
+	h.requireReason(call, certificate.ReasonQuorumMet)
+	h.requireVoteRequests(0, 0)
+}
+
+func TestLightClientNeedsNoCredit(t *testing.T) {
+	h := newPacedHarness(t)
+	for range 100 {
+		h.advanceTime(busyLoad.FairGap)
+		call := h.startCall(false, time.Minute)
+		h.endorse(h.takeRequests(), busyLoad)
+		h.requireReason(call, certificate.ReasonQuorumMet)
+	}
+	require.Equal(t, "the number of credit requests", len(h.takeCreditRequests()), 0)
 }
 
 func TestOmittedOwnerReplacesOneThatFails(t *testing.T) {
 	h := newPacedHarness(t)
 	call := h.startCall(false, time.Minute)
-	h.advanceTime(busyLoad.FairGap)
 	required, _ := h.requireVoteRequests(3, 0)
 	h.abstain(required[:1], noMajority)
 	replacement, _ := h.requireVoteRequests(1, 0)
@@ -50,7 +110,6 @@ func TestOmittedOwnerReplacesOneThatFails(t *testing.T) {
 func TestPacedCallWaitsLongerForABusyOwner(t *testing.T) {
 	h := newPacedHarness(t)
 	h.startCall(false, time.Minute)
-	h.advanceTime(busyLoad.FairGap)
 	required, _ := h.requireVoteRequests(3, 0)
 	h.endorse(required[:1], clientwire.LoadNormal)
 	h.advanceTime(admission.CongestedFallbackDelay - 1)
@@ -98,7 +157,9 @@ func TestVotesAfterTheDeadlineSlowAClient(t *testing.T) {
 	require.Equal(t, "isDone", call.isDone, true)
 	h.endorse(requests[1:3], busyLoad)
 	h.startCalls(10)
-	h.requireVoteRequests(0, 0)
+	if count := h.CountOpenAttempts(); count > admission.LightBurst {
+		t.Errorf("%d attempts are open, expected at most %d", count, admission.LightBurst)
+	}
 }
 
 func TestSprayedKeyIsHeldWithoutARequest(t *testing.T) {
@@ -116,4 +177,51 @@ func TestSprayedKeyIsHeldWithoutARequest(t *testing.T) {
 	h.requireVoteRequests(3, 2)
 	h.advanceTime(time.Second)
 	require.Equal(t, "the requests a second later", repeatCall(""), testReplicas)
+}
+
+func TestRetryGetsAVerdictOnAKeyThatItsIdentitySprays(t *testing.T) {
+	h := newConnectedHarness(t)
+	first := h.startCall(false, time.Minute)
+	sprayHold := clientwire.Abstention{Reason: certificate.ReasonOverloaded, IsKeySpecific: true}
+	h.abstain(h.takeRequests(), sprayHold)
+	valid := &testCall{Call: Call{Certificate: first.Certificate, Deadline: h.clock.Now().Add(time.Minute), Retries: true}}
+	valid.Done = func(*certificate.Result, error) { valid.isDone = true }
+	h.Start(&valid.Call)
+	for range 900 {
+		h.Start(&Call{Certificate: first.Certificate, Deadline: h.clock.Now().Add(time.Minute), Done: func(*certificate.Result, error) {}})
+		h.advanceTime(time.Millisecond)
+		if requests := h.takeRequests(); len(requests) > 0 {
+			require.Equal(t, "IsRetry", requests[0].message.(*clientwire.VoteRequest).IsRetry, true)
+			h.endorse(requests, clientwire.LoadNormal)
+		}
+	}
+	h.requireReason(valid, certificate.ReasonQuorumMet)
+}
+
+func TestHeldForgeryStopsOnlyTheForgeriesOfItsIdentity(t *testing.T) {
+	h := newConnectedHarness(t)
+	first := h.startCall(false, time.Minute)
+	h.abstain(h.takeRequests(), clientwire.Abstention{Reason: certificate.ReasonOverloaded, IsKeySpecific: true, Load: clientwire.Load{IsForgeryHeld: true}})
+	h.requireReason(first, certificate.ReasonOverloaded)
+	countRequests := func(client string, isForgery bool) int {
+		call := &Call{Certificate: first.Certificate, Client: client, Deadline: h.clock.Now().Add(time.Minute), Done: func(*certificate.Result, error) {}}
+		call.IsForgery = isForgery && h.NeedsForgeryCheck(call)
+		h.Start(call)
+		requests := h.takeRequests()
+		h.endorse(requests, clientwire.LoadNormal)
+		return len(requests)
+	}
+	require.Equal(t, "the requests of a forgery, a valid call, and another identity's forgery",
+		[]int{countRequests("", true), countRequests("", false), countRequests("other", true)}, []int{0, testReplicas, testReplicas})
+	h.advanceTime(3 * admission.ForgeryBackoff / 2)
+	require.Equal(t, "the requests of a later forgery", countRequests("", true), testReplicas)
+}
+
+func TestOneOwnerCannotMakeACallAForgery(t *testing.T) {
+	h := newConnectedHarness(t)
+	call := h.startCall(false, time.Minute)
+	requests := h.takeRequests()
+	h.abstain(requests[:1], clientwire.Abstention{Reason: certificate.ReasonOverloaded, IsKeySpecific: true, Load: clientwire.Load{IsForgeryHeld: true}})
+	h.abstain(requests[1:], noMajority)
+	require.Equal(t, "isDone and IsForgery", []bool{call.isDone, call.IsForgery}, []bool{true, false})
 }

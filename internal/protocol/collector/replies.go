@@ -38,6 +38,12 @@ func (c *Collector) HandleFrame(link *Link, frame []byte) error {
 	if _, isPing := message.(*clientwire.Ping); isPing {
 		return nil
 	}
+	if credit, isCredit := message.(*clientwire.Credit); isCredit {
+		if link.HasOwner() {
+			c.flows.HandleCredit(topology.Layout{Replicas: c.Directory.GetReplicas()}, link.Node, credit)
+		}
+		return nil
+	}
 	if proofs, isProofs := message.(*clientwire.Proofs); isProofs {
 		c.handleProofs(link, proofs)
 		return nil
@@ -85,7 +91,7 @@ func (c *Collector) handleAbstention(link *Link, m *clientwire.Abstention) {
 			a.isMisrouted = true
 			a.serving |= bitset.Only(slot)
 		} else if m.IsKeySpecific {
-			a.isSprayed = a.isSprayed || failure.IsOverloaded()
+			a.isSprayed = a.isSprayed || failure.IsOverloaded() && !m.Load.IsForgeryHeld
 			a.serving |= bitset.Only(slot)
 		} else if m.Reason == certificate.ReasonNoMajority && m.Rejection == "" {
 			a.disconnected |= bitset.Only(slot) // It may be ready by the next progress check.

@@ -51,6 +51,12 @@ type operation struct {
 
 func (o *operation) isFinished() bool { return o.Request == nil }
 
+// isForgery is false for a certificate that may be accepted, however many invalid signatures it has.
+func (o *operation) isForgery() bool {
+	validCount := o.statements.Members.Count()
+	return admission.IsForgery(validCount, o.invalidCount) && validCount < o.epoch.Threshold
+}
+
 func (c *Coordinator) getFacts(o *operation) verdict.Facts {
 	return verdict.Facts{
 		Epoch:       o.epoch,
@@ -64,8 +70,13 @@ func (c *Coordinator) getFacts(o *operation) verdict.Facts {
 
 // dispatchOperation continues o after its signature checks, as a vote or as a coordination.
 func (c *Coordinator) dispatchOperation(o *operation) {
-	if o.IsPrechecked && o.hasInvalidSignature {
+	if o.IsPrechecked && o.invalidCount > 0 {
 		c.auditor.ReportForgery(o.Client, o.Certificate.Key)
+	}
+	if o.isForgery() && !o.isRequeued && c.queue.AdmitForgery(c.host.Now, &o.entry) != admission.Serve {
+		c.releaseOperation(o)
+		c.reject(o, admission.HoldForgery)
+		return
 	}
 	if o.outsiders == 0 {
 		if o.outsiders, o.unknownKeys = c.findOutsiders(o); o.outsiders != 0 {

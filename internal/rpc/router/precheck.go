@@ -23,7 +23,7 @@ func (r *Router) PrecheckLater(call *collector.Call, start func(*collector.Call)
 
 // getPrecheckMesh returns the mesh's name, or "" if that is unknown or the verifiers would check call anyway.
 func (r *Router) getPrecheckMesh(call *collector.Call) string {
-	if call.IncludeReceipt || call.Endpoint != "" {
+	if !r.usesPrechecks || call.IncludeReceipt || call.Endpoint != "" {
 		return ""
 	}
 	return r.directory.GetMeshName()

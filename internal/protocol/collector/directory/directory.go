@@ -28,9 +28,7 @@ const (
 // A false group size could make one vote a majority, so it comes from the CA.
 type Directory struct {
 	GroupSize *GroupSize
-	// NeedsMeshName makes lookups ask for the mesh's name. It must be set before the first one.
-	NeedsMeshName bool
-	seeds         []string
+	seeds     []string
 
 	mutex sync.RWMutex
 	// reloadedSeeds are the endpoints that the configuration has had most recently.
@@ -108,7 +106,7 @@ func (d *Directory) JoinReply(origin Origin, reply *clientwire.LookupReply, isPa
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.joinNodes(report{origin.Node, origin.Link, reply.AddressBookVersion, origin.FollowsFailure}, reply.Nodes)
-	if d.NeedsMeshName && certificate.ValidateName("mesh", reply.MeshName) == nil {
+	if certificate.ValidateName("mesh", reply.MeshName) == nil {
 		d.meshName = reply.MeshName
 	}
 	for _, placement := range reply.Placements {

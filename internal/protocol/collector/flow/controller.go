@@ -3,7 +3,6 @@ package flow
 
 import (
 	"math/rand/v2"
-	"strings"
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -39,15 +38,22 @@ type Key struct {
 // Controller holds the flows of one collector.
 type Controller struct {
 	clock     *timing.Clock
+	issuers   Issuers
 	random    *rand.Rand
 	flows     map[Key]*Flow
 	abandoned map[clientwire.RequestID]*abandonedAttempt
 	sprays    admission.SprayFilter[certificate.Key]
+	// forgeryHolds has, by identity, until when its forgeries are held. lastForgeryHold is the latest of those times.
+	forgeryHolds    map[string]time.Time
+	lastForgeryHold time.Time
 }
 
 // NewController returns a controller without flows.
-func NewController(clock *timing.Clock, random *rand.Rand) *Controller {
-	return &Controller{clock: clock, random: random, flows: make(map[Key]*Flow), abandoned: make(map[clientwire.RequestID]*abandonedAttempt)}
+func NewController(clock *timing.Clock, random *rand.Rand, issuers Issuers) *Controller {
+	return &Controller{
+		clock: clock, random: random, issuers: issuers,
+		flows: make(map[Key]*Flow), abandoned: make(map[clientwire.RequestID]*abandonedAttempt),
+	}
 }
 
 // GetOrAddFlow returns the flow with key.
@@ -58,18 +64,6 @@ func (c *Controller) GetOrAddFlow(key Key) *Flow {
 		f.timer.Handler, c.flows[key] = f, f
 	}
 	return f
-}
-
-// IsSprayHeld reports whether the owners would hold a call of client because key is sprayed.
-// If not, it counts the call toward the limit of such a key.
-func (c *Controller) IsSprayHeld(key certificate.Key, client string) bool {
-	return c.sprays.IsSprayed(c.clock.Now(), key) && !c.sprays.TakeTurn(c.clock.Now(), key, client, c.random.Uint64())
-}
-
-// RecordSprayHold notes that a call of client has failed because key is sprayed.
-func (c *Controller) RecordSprayHold(key certificate.Key, client string) {
-	key.Committee = strings.Clone(key.Committee)
-	c.sprays.RecordHold(c.clock.Now(), key, client)
 }
 
 // CountFlows returns the number of flows in memory.

@@ -4,13 +4,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector/outcome"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector/timing"
 )
 
-// Flow applies the admission.Window of one identity at one group, and keeps the calls beyond it.
+// Flow applies the admission.Window and Pacer of one identity at one group, and keeps the calls beyond them.
 //
 // A group without a majority needs its CPU to recover. The flow then pauses with
 // exponential backoff, and sends one attempt at a time.
@@ -19,7 +20,11 @@ type Flow struct {
 	timer      timing.Timer
 	key        Key
 	window     admission.Window
+	pacer      admission.Pacer
+	credits    creditState
 	openCount  int
+	// removeAt is when a verifier forgets the flow, if that stays idle.
+	removeAt time.Time
 	// omissionCount is the number of further attempts that may ask only a majority.
 	omissionCount int
 	// slowOwner is that of the last answer's feedback.
@@ -39,24 +44,47 @@ type Flow struct {
 	pausedUntil time.Time
 }
 
+// RecordCall counts a call that is about to start or to wait.
+func (f *Flow) RecordCall() {
+	if !f.isResuming {
+		f.pacer.RecordCall(f.controller.clock.Now())
+	}
+}
+
 // IsFull reports whether a new attempt must wait.
-func (f *Flow) IsFull() bool { return !f.hasRoom() || !f.controller.clock.IsDue(f.getSendTime()) }
+func (f *Flow) IsFull() bool { return !f.hasRoom() || f.isPaused() }
 
 func (f *Flow) hasRoom() bool {
-	return f.openCount < f.window.GetSize() && (f.openCount == 0 || f.failure.IsZero())
+	switch {
+	case !f.failure.IsZero() && f.openCount > 0:
+		return false
+	case !f.pacer.IsActive():
+		return f.openCount < f.window.GetSize()
+	}
+	return f.hasCredit() || f.pacer.IsLight(f.controller.clock.Now()) && f.openCount < f.pacer.GetOpenLimit()+f.credits.sentCount
+}
+
+// isPaused reports whether a failure forbids an attempt now.
+func (f *Flow) isPaused() bool {
+	return !f.failure.IsZero() && (f.openCount > 0 || !f.controller.clock.IsDue(f.pausedUntil))
+}
+
+// hasLightBacklog is false for the backlog that a burst has left. New calls pass that, and it waits for credits.
+func (f *Flow) hasLightBacklog() bool {
+	return len(f.backlog) <= admission.LightBurst && f.pacer.IsLight(f.controller.clock.Now())
+}
+
+// mayResume reports whether a call may leave the backlog at getSendTime.
+func (f *Flow) mayResume() bool {
+	return len(f.backlog) > 0 && f.hasRoom() && (f.hasCredit() || !f.needsCredit())
 }
 
 // getSendTime returns the time from which an attempt may start if there is room. It is not in the past.
 func (f *Flow) getSendTime() time.Time {
-	waitingCount := len(f.backlog)
-	if f.isResuming {
-		waitingCount = 0
+	if f.failure.IsZero() {
+		return f.controller.clock.Now()
 	}
-	sendTime := getLater(f.controller.clock.Now(), f.window.GetSendTime(waitingCount))
-	if !f.failure.IsZero() {
-		return getLater(sendTime, f.pausedUntil)
-	}
-	return sendTime
+	return getLater(f.controller.clock.Now(), f.pausedUntil)
 }
 
 func getLater(a, b time.Time) time.Time {
@@ -66,15 +94,15 @@ func getLater(a, b time.Time) time.Time {
 	return b
 }
 
-// IsPaced is that of the window.
-func (f *Flow) IsPaced() bool { return f.window.IsPaced() }
+// IsPaced reports whether the pacer is active.
+func (f *Flow) IsPaced() bool { return f.pacer.IsActive() }
 
 // IsBacklogged returns the value for clientwire.VoteRequest.
 func (f *Flow) IsBacklogged() bool {
 	for len(f.backlog) > 0 && f.backlog[len(f.backlog)-1].IsFinished() {
 		f.popBacklog()
 	}
-	return len(f.backlog) >= admission.LightBurst
+	return len(f.backlog) >= admission.LightBurst || f.isResuming && f.credits.sentCount > 0
 }
 
 func (f *Flow) popBacklog() (call Waiter) {
@@ -111,8 +139,10 @@ func (f *Flow) AddToBacklog(call Waiter, isOrdered bool) {
 
 // StartAttempt takes room in the window.
 func (f *Flow) StartAttempt() {
-	f.openCount++
-	f.window.RecordSend(f.controller.clock.Now())
+	if f.openCount++; f.hasCredit() {
+		f.credits.CallCount--
+		f.credits.sentCount++
+	}
 }
 
 // EndAttempt returns the room that StartAttempt took.
@@ -131,13 +161,18 @@ func (f *Flow) RecordMajority() {
 // ChooseOwners returns the owners that an attempt must ask, and whether it omits the others, which would decline.
 // chooseMajority should avoid its argument. The calls of a paced batch share their owners, and so their packets.
 func (f *Flow) ChooseOwners(chooseMajority func(avoided quorum.Slots) quorum.Slots) (required quorum.Slots, omitsOthers bool) {
+	isBatch, avoided := f.isResuming && f.credits.sentCount > 0, f.slowOwner
+	if isBatch {
+		avoided = f.credits.SlowOwner
+	}
 	if required = f.batchOwners; required == 0 {
-		required = chooseMajority(f.slowOwner)
+		required = chooseMajority(avoided)
 	}
-	if f.isResuming && f.window.IsPaced() {
+	if isBatch {
 		f.batchOwners = required
+		return required, !f.credits.NeedsAllOwners
 	}
-	omitsOthers = f.omissionCount > 0 && (f.window.IsPaced() || f.IsBacklogged())
+	omitsOthers = f.omissionCount > 0 && (f.IsPaced() || f.IsBacklogged())
 	f.omissionCount = max(f.omissionCount-1, 0)
 	return required, omitsOthers
 }
@@ -149,22 +184,28 @@ func (f *Flow) RecordDecline(feedback *admission.Feedback) {
 }
 
 // RecordAnswer applies the feedback of an open attempt that ends with a result, and ends a pause.
-// isHeld means that overloaded owners have prevented a majority, so even one of them counts.
+// isHeld means that overloaded owners have prevented a majority, so even one of them counts. That pauses a paced flow.
 func (f *Flow) RecordAnswer(feedback *admission.Feedback, isHeld bool) {
-	f.failure, f.pauseCount = outcome.Outcome{}, f.pauseCount/2
-	f.adjustWindow(feedback, isHeld)
+	if f.adjustWindow(feedback, isHeld); isHeld && f.IsPaced() {
+		f.pacer.RecordHold(f.controller.clock.Now())
+		f.Pause(outcome.NewHold(certificate.ReasonOverloaded))
+	} else {
+		f.failure, f.pauseCount = outcome.Outcome{}, f.pauseCount/2
+	}
 }
 
 func (f *Flow) adjustWindow(feedback *admission.Feedback, isHeld bool) {
-	answer := admission.Answer{Load: feedback.GetLoad(), OpenCount: f.openCount, WaitingCount: len(f.backlog)}
+	load := feedback.GetLoad()
 	if isHeld {
-		answer.Load = feedback.GetHighestLoad()
-	}
-	if f.window.IsPaced() {
-		answer.Jitter = 2*f.controller.random.Float64() - 1
+		load = feedback.GetHighestLoad()
 	}
 	f.slowOwner = feedback.FindSlowOwner()
-	f.window.Adjust(f.controller.clock.Now(), answer)
+	f.credits.recordLoad(feedback)
+	if f.pacer.Adjust(load, f.openCount); f.IsPaced() {
+		f.window = admission.NewWindow(admission.LightBurst)
+	} else {
+		f.window.Adjust(load, f.openCount)
+	}
 }
 
 // Pause starts no attempt until a backoff has passed, and then one at a time. Waiting calls report cause.
@@ -181,26 +222,41 @@ func (f *Flow) Pause(cause outcome.Outcome) {
 // flow. The backlog resumes in a later event. Resuming it here would recurse once for each
 // attempt that fails at once.
 func (f *Flow) scheduleTimer() {
+	clock := f.controller.clock
+	f.removeAt = time.Time{}
 	switch {
-	case len(f.backlog) > 0 && f.hasRoom():
-		f.controller.clock.SetTimer(&f.timer, f.getSendTime())
+	case f.isCreditRequestDue():
+		clock.SetTimer(&f.timer, clock.Now())
+	case f.mayResume(), f.needsCredit() && f.credits.phase == creditNone && f.openCount == 0:
+		clock.SetTimer(&f.timer, f.getSendTime())
+	case f.credits.phase == creditRequested && len(f.backlog) <= admission.LightBurst && !f.pacer.IsLight(clock.Now()):
+		clock.SetTimer(&f.timer, timing.GetEarlier(f.credits.deadline, f.pacer.GetLightTime()))
+	case f.credits.phase != creditNone:
+		clock.SetTimer(&f.timer, f.credits.deadline)
 	case f.openCount == 0 && f.key.Client != "":
-		f.controller.clock.SetTimer(&f.timer, f.controller.clock.Now().Add(Retention))
+		f.removeAt = clock.Now().Add(Retention)
+		clock.SetTimer(&f.timer, f.removeAt)
 	}
 }
 
 // HandleTimeout implements timing.Handler.
 func (f *Flow) HandleTimeout() {
-	if len(f.backlog) == 0 {
-		if f.openCount == 0 && f.key.Client != "" {
-			delete(f.controller.flows, f.key)
-		}
+	if f.openCount == 0 && !f.removeAt.IsZero() && f.controller.clock.IsDue(f.removeAt) {
+		delete(f.controller.flows, f.key)
 		return
 	}
-	for len(f.backlog) > 0 && !f.IsFull() {
+	f.expireCreditRequest()
+	for f.mayResume() && !f.IsFull() {
+		call := f.backlog[len(f.backlog)-1]
+		if !call.IsFinished() && f.wouldExpire(call) {
+			break
+		}
 		f.isResuming = true
 		f.popBacklog().Resume()
 	}
-	f.isResuming, f.batchOwners = false, 0
+	f.isResuming, f.batchOwners, f.credits.CallCount = false, 0, 0
+	if f.isCreditRequestDue() {
+		f.sendCreditRequest()
+	}
 	f.scheduleTimer()
 }

@@ -2,6 +2,7 @@ package flow
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
@@ -21,6 +22,8 @@ const (
 	maxReadCount, batchSize = 256, 16
 	readCostRatio           = 0.37
 	writeCostRatio          = 0.48
+	// An owner's costs change by up to maxJitter in each jitterPeriod.
+	maxJitter, jitterPeriod = 0.3, 200 * time.Millisecond
 )
 
 type model struct {
@@ -37,9 +40,8 @@ func newModel(seed uint64, capacity int) *model {
 	m := &model{random: rand.New(rand.NewPCG(seed, 0)), voteCost: 800 * time.Millisecond * ownerCount / majority / time.Duration(capacity)}
 	m.SetTime(modelStart)
 	for slot := range m.owners {
-		m.owners[slot] = &modelOwner{
-			model: m, slot: slot, queue: admission.NewQueue[*modelRequest](admission.NewPolicy(admission.Config{})), unread: make(map[*modelClient][]*modelRequest),
-		}
+		queue := admission.NewQueue[*modelRequest](admission.NewPolicy(admission.Config{}))
+		m.owners[slot] = &modelOwner{model: m, slot: slot, queue: queue, issuer: queue.NewIssuer(), unread: make(map[*modelClient][]*modelRequest)}
 	}
 	return m
 }
@@ -65,15 +67,23 @@ type modelRequest struct {
 	admission.Request
 	entry   admission.Entry[*modelRequest]
 	attempt *modelAttempt
+	// credit replaces the other fields.
+	credit *clientwire.CreditRequest
 }
 
 type modelOwner struct {
 	*model
-	slot      int
-	queue     *admission.Queue[*modelRequest]
-	unread    map[*modelClient][]*modelRequest
-	readable  []*modelClient
-	isRunning bool
+	slot   int
+	queue  *admission.Queue[*modelRequest]
+	issuer *admission.Issuer
+	// issued are the credits of the current pass.
+	issued []func()
+	// slowdown multiplies the costs until slowdownEnd.
+	slowdown    float64
+	slowdownEnd time.Time
+	unread      map[*modelClient][]*modelRequest
+	readable    []*modelClient
+	isRunning   bool
 	// unsynced are the votes of the last pass.
 	unsynced []*modelRequest
 }
@@ -90,8 +100,11 @@ func (o *modelOwner) receive(client *modelClient, request *modelRequest) {
 
 func (o *modelOwner) runPass() {
 	now, written := o.Now(), make(map[*modelClient]time.Duration)
+	if !now.Before(o.slowdownEnd) {
+		o.slowdown, o.slowdownEnd = 1+maxJitter*(2*o.random.Float64()-1), now.Add(jitterPeriod)
+	}
 	spend := func(ratio float64) {
-		now = now.Add(time.Duration(ratio * (0.9 + 0.04*float64(o.slot)) * float64(o.voteCost)))
+		now = now.Add(time.Duration(ratio * o.slowdown * (0.9 + 0.04*float64(o.slot)) * float64(o.voteCost)))
 	}
 	reply := func(request *modelRequest, decision admission.Decision) {
 		a, load := request.attempt, request.entry.Load
@@ -107,7 +120,9 @@ func (o *modelOwner) runPass() {
 		spend(readCostRatio)
 		for _, request := range o.unread[client] {
 			request.entry.Value = request
-			if decision := o.queue.Admit(now, &request.entry, &request.Request); decision == admission.Serve {
+			if request.credit != nil {
+				o.issuer.HandleRequest(now, modelHolder{o, client}, client.name, request.credit)
+			} else if decision := o.queue.Admit(now, &request.entry, &request.Request); decision == admission.Serve {
 				o.queue.Push(now, &request.entry)
 			} else {
 				rejections = append(rejections, func() { reply(request, decision) })
@@ -126,6 +141,11 @@ func (o *modelOwner) runPass() {
 		}
 	}
 	o.queue.SetBusy(now, o.queue.GetLength() > 0)
+	for _, deliver := range o.issued {
+		spend(writeCostRatio)
+		o.runAfter(now.Sub(o.Now())+networkDelay, deliver)
+	}
+	o.issued = nil
 	for _, reject := range rejections {
 		reject()
 	}
@@ -136,9 +156,32 @@ func (o *modelOwner) runPass() {
 	spend(float64(len(batch)) * (0.8 + 0.4*o.random.Float64()))
 	o.unsynced = batch
 	o.runAfter(now.Sub(o.Now()), func() {
-		if o.isRunning = len(o.unsynced)+len(o.readable) > 0; o.isRunning {
+		if o.isRunning = len(o.unsynced)+len(o.readable)+len(o.issued) > 0; o.isRunning {
 			o.runPass()
 		}
+	})
+}
+
+// tickUntil runs the issuer's timeouts.
+func (o *modelOwner) tickUntil(end time.Time) {
+	if o.issuer.Tick(o.Now()); len(o.issued) > 0 && !o.isRunning {
+		o.isRunning = true
+		o.runPass()
+	}
+	if o.Now().Before(end) {
+		o.runAfter(100*time.Millisecond, func() { o.tickUntil(end) })
+	}
+}
+
+// modelHolder implements admission.CreditHolder.
+type modelHolder struct {
+	owner  *modelOwner
+	client *modelClient
+}
+
+func (h modelHolder) SendCredit(credit clientwire.Credit) {
+	h.owner.issued = append(h.owner.issued, func() {
+		h.client.flow.controller.HandleCredit(topology.Layout{Replicas: ownerCount}, topology.NodeID(h.owner.slot), &credit)
 	})
 }
 
@@ -149,7 +192,16 @@ type modelClient struct {
 }
 
 func (m *model) newClient(name string) *modelClient {
-	return &modelClient{model: m, name: name, flow: NewController(&m.Clock, m.random).GetOrAddFlow(Key{})}
+	c := &modelClient{model: m, name: name}
+	c.flow = NewController(&m.Clock, m.random, c).GetOrAddFlow(Key{})
+	return c
+}
+
+func (c *modelClient) SendCreditRequest(_ topology.GroupID, preferred quorum.Slots, request *clientwire.CreditRequest) quorum.Slots {
+	slots := c.random.Perm(ownerCount)
+	slot := slots[max(slices.IndexFunc(slots, preferred.Has), 0)]
+	c.runAfter(networkDelay, func() { c.owners[slot].receive(c, &modelRequest{credit: request}) })
+	return bitset.Only(slot)
 }
 
 // modelCall implements Waiter.
@@ -188,7 +240,7 @@ func (c *modelCall) Resume() {
 	client, f := c.client, c.client.flow
 	if c.isFinished {
 		return
-	} else if f.IsFull() {
+	} else if f.RecordCall(); f.IsFull() {
 		f.AddToBacklog(c, false)
 		return
 	}

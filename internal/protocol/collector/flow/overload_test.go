@@ -71,6 +71,9 @@ func (load overload) run(seed uint64) (heavy, light *measurements) {
 		return 0.2 * float64(load.capacity)
 	})
 	light = m.offerLoad("light-", overload{clientCount: 50, timeout: 4 * time.Second}, func() float64 { return 50 })
+	for _, owner := range m.owners {
+		owner.tickUntil(modelStart.Add(2 * loadEnd * time.Second))
+	}
 	m.runUntilIdle()
 	return heavy, light
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 )
 
 // HandleReconnect ends the backoff of the group's paused flows, because a majority of links has just connected.
@@ -19,7 +20,7 @@ func (c *Controller) HandleReconnect(group topology.GroupID) {
 	}
 	slices.SortFunc(paused, func(a, b *Flow) int { return strings.Compare(a.key.Client, b.key.Client) }) // for a deterministic simulation
 	for _, f := range paused {
-		f.pausedUntil = time.Time{}
+		f.pausedUntil, f.pacer = time.Time{}, admission.Pacer{}
 		f.scheduleTimer()
 	}
 }

@@ -90,7 +90,7 @@ func (r *Resolver) AwaitPlacement(call Waiter, key certificate.Key) {
 func (r *Resolver) startLookup(l *lookup, links []*linkpool.Link) {
 	l.resolver, l.timer.Handler = r, l
 	l.request.ID, l.failure = r.issueID(), outcome.Outcome{Err: context.DeadlineExceeded}
-	l.request.IncludeMeshName = r.directory.NeedsMeshName
+	l.request.IncludeMeshName = true
 	l.unanswered, l.asked, l.startedAt, l.initialCallCount = links, slices.Clone(links), r.clock.Now(), len(l.calls)
 	r.open = append(r.open, l)
 	r.clock.SetTimer(&l.timer, r.clock.Now().Add(HedgeDelay))
