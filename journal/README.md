@@ -14,6 +14,7 @@ Decisions:
 - [The time and client of a mark](decisions/mark-audit-fields.md)
 - [Recovery, copying and witnesses](decisions/recovery.md)
 - [Voting before the copy ends](decisions/early-votes.md)
+- [Refilling from one peer's log](decisions/refill.md)
 - [Detecting wrong disks and rollbacks](decisions/rollback-detection.md)
 - [Stray copies and backups that a restore abandoned](decisions/stray-copies.md)
 - [Rollbacks that the mesh does not notice](decisions/undetectable-rollbacks.md)
@@ -53,6 +54,7 @@ Bugs:
 - [A rolled-back registry group confirmed another group's first start](bugs/rolled-back-registry-confirms-first-start.md)
 - [Groups with some new disks named no command, and could wait for each other](bugs/first-start-hides-the-command.md)
 - [A full disk made a group wait for `resume`](bugs/reopened-store-waits-for-resume.md)
+- [Witnesses missed the rollback of a group that voted early](bugs/early-voters-sent-no-reports.md)
 - [Old votes cause a false rollback alarm (open)](bugs/old-votes-cause-false-alarm.md)
 - [Outdated replies set a usable disk aside](bugs/outdated-replies-set-disk-aside.md)
 - [An anchor that was overwritten in place stayed old](bugs/overwritten-anchor.md)
@@ -141,6 +143,7 @@ Bugs:
 Decisions:
 
 - [A web console](decisions/console.md)
+- [Growth from five owners to six](decisions/growth-to-six-owners.md)
 - [Backups, rehearsals and successor epochs](decisions/backups-and-rehearsals.md)
 - [Explaining a certificate, and diagnosing an outage](decisions/explain-and-outage-diagnosis.md)
 - [Root, fresh volumes, HAProxy and `load` on a mesh in use](decisions/ordinary-mistakes.md)

@@ -16,7 +16,7 @@ import (
 )
 
 func TestOwnersThatAreCutOffDoNotCount(t *testing.T) {
-	observer := &Observer{layout: topology.Layout{Replicas: 5}, addresses: make([]topology.Address, 5)}
+	observer := &Observer{layout: topology.Layout{Replicas: 5}, addresses: topology.AddressBook{Nodes: make([]topology.Address, 5)}}
 	var owners []statusReply
 	for node := range topology.NodeID(5) {
 		owners = append(owners, statusReply{node: node, response: &qcmeshv1.GetStatusResponse{Ready: true}})
@@ -30,13 +30,14 @@ func TestOwnersThatAreCutOffDoNotCount(t *testing.T) {
 }
 
 func TestEarlyVoterDoesNotMakeAPeerSafeToStop(t *testing.T) {
-	observer := &Observer{layout: topology.Layout{Replicas: 5}, addresses: make([]topology.Address, 5)}
+	observer := &Observer{layout: topology.Layout{Replicas: 5}, addresses: topology.AddressBook{Nodes: make([]topology.Address, 5)}}
 	var owners []statusReply
 	for node := range topology.NodeID(5) {
 		owners = append(owners, statusReply{node: node, response: &qcmeshv1.GetStatusResponse{Ready: node < 3, VotesEarly: node == 3}})
 	}
+	owners[3].response.WaitingFor = "records from node-1 (imported 40% of 900 MB); it already votes, but its disk is incomplete"
 	require.Equal(t, "stop check", observer.checkPeersSuffice(0, owners), StopCheck{
-		Node: "node-0", Reason: "2 other owners of group 0 are ready, and 3 are required (not ready: node-3 votes from an incomplete disk, node-4)",
+		Node: "node-0", Reason: "2 other owners of group 0 are ready, and 3 are required (not ready: node-3 waits for " + owners[3].response.WaitingFor + ", node-4)",
 	})
 }
 
@@ -53,7 +54,7 @@ func TestToleratedFailuresAgreeWithTheStopCheck(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 400 {
 		replicas := 1 + random.IntN(7)
-		observer := &Observer{layout: topology.Layout{Replicas: replicas}, addresses: make([]topology.Address, replicas)}
+		observer := &Observer{layout: topology.Layout{Replicas: replicas}, addresses: topology.AddressBook{Nodes: make([]topology.Address, replicas)}}
 		owners := make([]statusReply, replicas)
 		for index := range owners {
 			owners[index] = statusReply{node: topology.NodeID(index), response: &qcmeshv1.GetStatusResponse{Ready: random.IntN(8) > 0, PeerProtocol: wire.Protocol}}

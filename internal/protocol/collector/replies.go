@@ -40,7 +40,7 @@ func (c *Collector) HandleFrame(link *Link, frame []byte) error {
 	}
 	if credit, isCredit := message.(*clientwire.Credit); isCredit {
 		if link.HasOwner() {
-			c.flows.HandleCredit(topology.Layout{Replicas: c.Directory.GetReplicas()}, link.Node, credit)
+			c.flows.HandleCredit(c.Directory.GetLayout(), link.Node, credit)
 		}
 		return nil
 	}

@@ -86,6 +86,7 @@ type Config struct {
 // Host is the shared state of one start of a verifier.
 type Host struct {
 	Config
+	// Layout follows the address book, so it can gain an added owner between two events.
 	Layout   topology.Layout
 	Group    topology.GroupID
 	Slot     int
@@ -102,17 +103,18 @@ type Host struct {
 	// RestoreID points to the ID of the group's latest restore order.
 	RestoreID *uint64
 
-	err             error
-	isStopping      bool
-	suspensionCount int
-	requestIDs      requestIDSource
-	coder           codec.Coder
-	encoded         []byte
-	durableEnd      storage.Position
-	progressEnd     storage.Position
-	outbox          []envelope
-	outboxMessages  wire.Queue
-	continuations   []continuation
+	err               error
+	isStopping        bool
+	suspensionCount   int
+	requestIDs        requestIDSource
+	coder             codec.Coder
+	encoded           []byte
+	durableEnd        storage.Position
+	progressEnd       storage.Position
+	unsyncedBatchSize storage.Position
+	outbox            []envelope
+	outboxMessages    wire.Queue
+	continuations     []continuation
 	// Handlers add to loopback while they read delivering.
 	loopback, delivering wire.Queue
 }
@@ -120,6 +122,10 @@ type Host struct {
 // New returns an inactive host with an empty registry.
 func New(config Config, now time.Time) *Host {
 	layout := topology.Layout{Replicas: config.Genesis.Replicas}
+	if config.ID.IsAdded() {
+		layout = topology.GrownLayout
+		layout.IsGrowing = true
+	}
 	return &Host{
 		Config:     config,
 		Layout:     layout,

@@ -7,7 +7,6 @@ func init() {
 		rounds   = "protocol/replica/roundscan.go"
 		keyCopy  = "protocol/replica/keycopy.go"
 		merge    = "protocol/replica/merge.go"
-		refill   = "protocol/replica/refill.go"
 	)
 	mutants = append(mutants,
 		mutant{"early: the highest round counts as new", []edit{{keys, "key.Round > highest", "key.Round >= highest"}}},
@@ -19,7 +18,7 @@ func init() {
 		mutant{"early: a merge after a failed copy", []edit{{merge, "!r.IsServingKey(m.Key) || ", "!r.IsVoting() || "}}},
 		mutant{"early: a read after a failed copy", []edit{{merge, "if !r.IsServingKey(m.Key) {", "if !r.IsVoting() {"}}},
 		mutant{"early: a half-filled disk is trusted", []edit{
-			{"protocol/recovery/reserve.go", "\tif r.host.Active {", "\tif r.IsVotingEarly() {\nowner.Trust = quorum.Trusted\n}\nif r.host.Active {"},
+			{"protocol/recovery/reserve.go", "\tif r.host.Active ||", "\tif r.IsVotingEarly() {\nowner.Trust = quorum.Trusted\n}\nif r.host.Active ||"},
 		}},
 		mutant{"early: the keys outlast their incarnation", []edit{
 			{keys, "r.earlyKeys = nil", ""},
@@ -34,7 +33,5 @@ func init() {
 		mutant{"early: a vote with a successor's incarnation", []edit{{recovery, "r.getHighestIncarnation() <= a.incarnation && ", ""}}},
 		mutant{"early: endorsements take their vector later", []edit{{merge, "h.Active && reply.Endorsed", "reply.Endorsed"}}},
 		mutant{"early: votes outlast the disk's trust", []edit{{"protocol/recovery/trust.go", "r.endEarlyVotes()", ""}}},
-		mutant{"early: a refill hides the votes", []edit{{refill, "s.sources != nil && !s.isJoiningSource", "false"}}},
-		mutant{"early: a copy ends before the rewritten votes", []edit{{"protocol/replica/source.go", ", r.refill.rewriteEnd)", ")"}}},
 	)
 }
