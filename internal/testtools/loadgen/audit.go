@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"fmt"
 	"context"
 	"time"
 
@@ -9,7 +10,14 @@ import (
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
-const auditInterval = 100 * time.Microsecond
+// An audit sends at half of the run's rate, because every owner checks the signatures of a request that it
+// refuses, and at least minAuditRate over all shards.
+const auditRateDivisor, minAuditRate = 2, 10_000
+
+// computeAuditInterval returns the time between two of one shard's requests in an audit.
+func (c *Config) computeAuditInterval() time.Duration {
+	return time.Duration(float64(c.ShardCount) / max(c.Rate/auditRateDivisor, minAuditRate) * float64(time.Second))
+}
 
 // RecordListing adds a verifier's answer to ListEvidence to the history. It may
 // run concurrently with itself and with the load.
@@ -49,17 +57,18 @@ func (r *Run) RecordListing(ctx context.Context, endpoint string) error {
 // signature, and then with all of them.
 func (r *Run) SendAudit(ctx context.Context) error {
 	var singles, rechecks []request
-	seen := make([]bool, len(r.subjects))
+	seen, interval := make([]bool, len(r.subjects)), r.config.computeAuditInterval()
 	for _, schedule := range [][]request{r.timed, r.followUps} {
 		for _, sent := range schedule {
 			if seen[sent.subject] || sent.valid == 0 {
 				continue
 			}
 			seen[sent.subject] = true
-			recheck := request{kind: history.KindUntimed, offset: time.Duration(len(rechecks)) * auditInterval, subject: sent.subject, valid: sent.valid}
+			recheck := request{kind: history.KindUntimed, offset: time.Duration(len(rechecks)) * interval, subject: sent.subject, valid: sent.valid}
 			singles, rechecks = append(singles, recheck.keepOneSignature()), append(rechecks, recheck)
 		}
 	}
+	fmt.Fprintf(r.progress, "Auditing %d certificates over %v\n", len(rechecks), (2 * time.Duration(len(rechecks)) * interval).Round(time.Millisecond))
 	for _, requests := range [][]request{singles, rechecks} {
 		pass := dispatcher{workload: r.Workload, submit: r.Submit, requests: requests, timeout: r.config.Timeout}
 		if err := pass.sendAll(ctx, time.Now()); err != nil {
