@@ -73,7 +73,8 @@ func (c *checkpointer) requestFlushIfDue(end Position, sequence uint64) {
 	}
 }
 
-// writeBatch appends batch to the active segment, and syncs it.
+// writeBatch appends batch to the active segment, and syncs it. The device gets one page of the
+// log buffer at a time, so that a commit does not queue behind the whole batch.
 func (s *Store) writeBatch(batch []extent) error {
 	if len(batch) == 0 {
 		return nil
@@ -83,8 +84,14 @@ func (s *Store) writeBatch(batch []extent) error {
 		return err
 	}
 	active := s.manifest.Load().getActiveSegment()
-	for _, records := range batch {
-		if err := s.directory.writeAt(active.file, records.data, int64(records.start-active.base)); err != nil {
+	deadline := time.Now().Add(s.options.limits.maxWriteBackDuration)
+	for index, records := range batch {
+		offset := int64(records.start - active.base)
+		err := s.directory.writeAt(active.file, records.data, offset)
+		if err == nil && index+1 < len(batch) && time.Now().Before(deadline) {
+			err = active.file.WriteBack(offset, int64(len(records.data)))
+		}
+		if err != nil {
 			return err
 		}
 	}

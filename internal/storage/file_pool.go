@@ -168,6 +168,14 @@ func (f *pooledFile) WriteAt(data []byte, offset int64) (int, error) {
 	return (*descriptor).WriteAt(data, offset)
 }
 
+func (f *pooledFile) WriteBack(offset, size int64) error {
+	descriptor, err := f.openDescriptor(true)
+	if err != nil {
+		return err
+	}
+	return (*descriptor).WriteBack(offset, size)
+}
+
 func (f *pooledFile) Truncate(size int64) error {
 	descriptor, err := f.openDescriptor(true)
 	if err != nil {

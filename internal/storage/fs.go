@@ -66,6 +66,9 @@ type File interface {
 	ReadCachedAt(buffer []byte, offset int64) bool
 	// Prefetch may start to read size bytes from offset into the page cache.
 	Prefetch(offset, size int64)
+	// WriteBack may pass size written bytes from offset to the device, and wait for that. It makes nothing
+	// durable. It may report a failed write in place of the next Sync.
+	WriteBack(offset, size int64) error
 }
 
 // FileTimes has a file's timestamps, in nanoseconds since the Unix epoch.
@@ -206,6 +209,23 @@ func (f osFile) Prefetch(offset, size int64) {
 	if connection, err := f.SyscallConn(); err == nil {
 		_ = connection.Control(func(fd uintptr) { _ = unix.Fadvise(int(fd), offset, size, unix.FADV_WILLNEED) })
 	}
+}
+
+func (f osFile) WriteBack(offset, size int64) error {
+	connection, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	if controlErr := connection.Control(func(fd uintptr) {
+		err = unix.SyncFileRange(int(fd), offset, size, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	}); controlErr != nil {
+		return controlErr
+	}
+	// A sandbox or a seccomp filter may lack the call.
+	if err == nil || errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EPERM) || errors.Is(err, syscall.EINTR) {
+		return nil
+	}
+	return &fs.PathError{Op: "sync_file_range", Path: f.Name(), Err: err}
 }
 
 func (f osFile) GetSize() (int64, error) {

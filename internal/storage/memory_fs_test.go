@@ -365,6 +365,17 @@ func (f *memoryFile) Sync() error {
 	})
 }
 
+// WriteBack makes nothing durable. If it fails, it loses the range, and no later Sync reports that.
+func (f *memoryFile) WriteBack(offset, size int64) error {
+	return f.runLocked(func() error {
+		err := f.fs.runHook("writeback", f.path)
+		for sector := offset / sectorSize; err != nil && sector*sectorSize < offset+size; sector++ {
+			delete(f.node.dirty, int(sector))
+		}
+		return err
+	})
+}
+
 func (f *memoryFile) Truncate(size int64) error {
 	return f.fs.runOperation("truncate", f.path, func() error {
 		f.node.markDirty(int(size), len(f.node.cache))

@@ -112,6 +112,7 @@ func (f overlayFile) ReadAt(buffer []byte, offset int64) (int, error) {
 func (f overlayFile) GetSize() (int64, error)       { return f.getCurrentFile().GetSize() }
 func (overlayFile) ReadCachedAt([]byte, int64) bool { return false }
 func (overlayFile) IsLinkedAt(string) (bool, error) { return true, nil }
+func (overlayFile) WriteBack(int64, int64) error    { return nil }
 func (overlayFile) Sync() error                     { return nil }
 
 func (f overlayFile) WriteAt(data []byte, offset int64) (int, error) {

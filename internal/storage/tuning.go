@@ -27,6 +27,8 @@ type limits struct {
 	minJournalWrapInterval                              time.Duration
 	// The file monitor requests a checkpoint if the last one began checkpointInterval ago.
 	checkpointInterval time.Duration
+	// After maxWriteBackDuration, a checkpoint writes the rest of its batch at once, so that a slow device keeps its throughput.
+	maxWriteBackDuration time.Duration
 	// The index is flushed at maxFlushEntryCount entries or maxReplaySize bytes of log, and from
 	// minFlushEntryCount entries if the last flush was at least flushInterval ago.
 	minFlushEntryCount, maxFlushEntryCount uint64
@@ -55,6 +57,7 @@ var defaultLimits = limits{
 	initialJournalSize:     1 << 20,
 	minJournalWrapInterval: 2 * time.Second,
 	checkpointInterval:     10 * time.Second,
+	maxWriteBackDuration:   250 * time.Millisecond,
 	minFlushEntryCount:     16 << 10,
 	maxFlushEntryCount:     128 << 10,
 	maxReplaySize:          64 << 20,
