@@ -46,7 +46,7 @@ func main() {
 	flags.StringSliceVar(&options.Parts, "parts", compare.Parts, "measurements to make")
 	flags.IntVar(&options.RoundCount, "rounds", 3, "number of rounds; publish no figure from fewer than 3")
 	flags.DurationVar(&options.Duration, "duration", 4*time.Second, "length of each run's timed part")
-	flags.DurationVar(&options.WarmUp, "warm-up", time.Second, "length of the untimed load before it")
+	flags.DurationVar(&options.WarmUp, "warm-up", 3*time.Second, "length of the untimed load before it, during which verifiers and clients build their key tables")
 	flags.StringVar(&runLogPath, "run-log", "", "write every run's result to this file as JSON Lines")
 	harness.ExecuteCommand(root)
 }

@@ -68,12 +68,22 @@ func (r *runner) runSystem(ctx context.Context, t trial) (*harness.Result, error
 	}
 }
 
+// buildEnvironment returns that of the trial's servers and of its load generator, whose clients check signatures too.
+func (t trial) buildEnvironment() []string {
+	if t.System == systemPortable {
+		return append(os.Environ(), "GODEBUG=cpu.avx512f=off")
+	}
+	return os.Environ()
+}
+
 // runLoad runs a load generator. Unanswered requests are a result, whatever the
 // exit status; a wrong answer is an error.
 func (r *runner) runLoad(ctx context.Context, t trial, binary string, arguments ...string) (*harness.Result, error) {
-	output, err := harness.CaptureOutput(r.newCommand(ctx, r.LoadCPUs, binary, append(arguments,
+	load := r.newCommand(ctx, r.LoadCPUs, binary, append(arguments,
 		"--rate", strconv.Itoa(t.Rate), "--seed", strconv.Itoa(t.Round), "--duration", r.Duration.String(),
-		"--warm-up", r.WarmUp.String(), "--timeout", answerTimeout.String())...))
+		"--warm-up", r.WarmUp.String(), "--timeout", answerTimeout.String())...)
+	load.Env = t.buildEnvironment()
+	output, err := harness.CaptureOutput(load)
 	var result harness.Result
 	if parseErr := json.Unmarshal(output, &result); parseErr != nil {
 		return nil, errors.Join(err, fmt.Errorf("parse the output of %s: %w", binary, parseErr))
@@ -112,9 +122,7 @@ func (r *runner) runMeshInDirectory(ctx context.Context, t trial, directory stri
 
 	ctx, stopMesh := context.WithCancelCause(ctx)
 	up := r.newCommand(ctx, r.Servers.CPUs, "qcmesh", "up", "--directory", directory)
-	if t.System == systemPortable {
-		up.Env = append(os.Environ(), "GODEBUG=cpu.avx512f=off")
-	}
+	up.Env = t.buildEnvironment()
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
