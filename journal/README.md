@@ -14,6 +14,7 @@ Decisions:
 - [The time and client of a mark](decisions/mark-audit-fields.md)
 - [Recovery, copying and witnesses](decisions/recovery.md)
 - [Voting before the copy ends](decisions/early-votes.md)
+- [Refilling from one peer's log](decisions/refill.md)
 - [Detecting wrong disks and rollbacks](decisions/rollback-detection.md)
 - [Stray copies and backups that a restore abandoned](decisions/stray-copies.md)
 - [Rollbacks that the mesh does not notice](decisions/undetectable-rollbacks.md)
@@ -53,6 +54,7 @@ Bugs:
 - [A rolled-back registry group confirmed another group's first start](bugs/rolled-back-registry-confirms-first-start.md)
 - [Groups with some new disks named no command, and could wait for each other](bugs/first-start-hides-the-command.md)
 - [A full disk made a group wait for `resume`](bugs/reopened-store-waits-for-resume.md)
+- [A recovery waited forever for a part of a log that a revert had erased](bugs/scan-beyond-a-reverted-log.md)
 - [Witnesses missed the rollback of a group that voted early](bugs/early-voters-sent-no-reports.md)
 - [Old votes cause a false rollback alarm (open)](bugs/old-votes-cause-false-alarm.md)
 - [Outdated replies set a usable disk aside](bugs/outdated-replies-set-disk-aside.md)
@@ -142,6 +144,8 @@ Bugs:
 Decisions:
 
 - [A web console](decisions/console.md)
+- [Growth from five owners to six](decisions/growth-to-six-owners.md)
+- [A backup missed an address book, and its follower gained descriptors](bugs/backup-misses-a-reused-book-version.md)
 - [Backups, rehearsals and successor epochs](decisions/backups-and-rehearsals.md)
 - [Explaining a certificate, and diagnosing an outage](decisions/explain-and-outage-diagnosis.md)
 - [Root, fresh volumes, HAProxy and `load` on a mesh in use](decisions/ordinary-mistakes.md)
@@ -306,7 +310,7 @@ Bugs:
 - [A released client with too small a group size still accepted two digests](bugs/released-client-group-size.md)
 - [A caller takes the verdicts of replaced machines (narrowed)](bugs/replaced-machines-answer.md)
 - [A node from an outdated admin/ admitted a revoked key](bugs/replacement-misses-revocation.md)
-- [A replacement withdraws no false revocation (open)](bugs/replacement-withdraws-no-revocation.md)
+- [A replacement withdraws no false revocation](bugs/replacement-withdraws-no-revocation.md)
 - [`identity request` failed for a directory without a certificate](bugs/request-before-first-certificate.md)
 - [A retirement handed over no report of a node that had just started](bugs/retirement-without-reports.md)
 - [Reads took twice their --timeout](bugs/revocation-survey-timeout.md)
@@ -595,6 +599,7 @@ Decisions:
 - [Operator faults in chaos](decisions/chaos-operator-faults.md)
 - [Chaos on real processes](decisions/chaos.md)
 - [Checked runs with 600 and 1,000 processes](decisions/checked-runs-at-scale.md)
+- [One experiment on many machines](decisions/many-machines.md)
 - [Design and library review](decisions/design-review.md)
 - [Independent check of the anchors and the new recovery](decisions/independent-check-of-anchors.md)
 - [Independent check](decisions/independent-check.md)

@@ -40,12 +40,19 @@ func newStatusCommand(global *globalOptions) *cobra.Command {
 	})
 }
 
-// checkSafeToStop reads name as a node's ID if it has that form, and otherwise as a host or a site.
+// checkSafeToStop reads name as a node's ID, and as a host or a site. If it is both, the check must pass for each.
 func checkSafeToStop(ctx context.Context, mesh *admin.Observer, name string) (admin.StopCheck, error) {
 	if _, err := topology.ParseNodeID(name); err != nil {
 		return mesh.CheckDomainSafeToStop(ctx, name)
 	}
 	id, err := mesh.ResolveNodeID(ctx, name)
+	if mesh.HasDomain(name) {
+		check, domainErr := mesh.CheckDomainSafeToStop(ctx, name)
+		if domainErr != nil || !check.SafeToStop || err != nil {
+			check.Reason = "as the name of a host or a site, " + check.Reason
+			return check, domainErr
+		}
+	}
 	if err != nil {
 		return admin.StopCheck{}, err
 	}
@@ -74,8 +81,8 @@ func printStatus(w io.Writer, status *admin.Status) {
 		if group.MinFreeDiskBytes != nil {
 			freeDisk = fmt.Sprintf("%.1f GiB", float64(*group.MinFreeDiskBytes)/(1<<30))
 		}
-		fmt.Fprintf(w, "%d\t%s to %s\t%s\t%d/%d\t%s\t%d\n",
-			group.ID, group.Nodes[0].ID, group.Nodes[len(group.Nodes)-1].ID, group.Health, group.ReadyCount, len(group.Nodes), freeDisk, group.ToleratedFailureCount)
+		fmt.Fprintf(w, "%d\t%s\t%s\t%d/%d\t%s\t%d\n",
+			group.ID, formatOwners(group.Nodes), group.Health, group.ReadyCount, len(group.Nodes), freeDisk, group.ToleratedFailureCount)
 	}
 	fmt.Fprintln(w)
 	for _, group := range status.Groups {
@@ -118,4 +125,13 @@ func printStatus(w io.Writer, status *admin.Status) {
 	fmt.Fprintf(w, "Registry:\t%s, %d entries\n", status.Registry, status.RegistrySize)
 	fmt.Fprintf(w, "Evidence:\t%d stored, %d pending\n", status.StoredEvidenceCount, status.PendingEvidenceCount)
 	printRegistrySummary(w, status.RegistrySummary)
+}
+
+// formatOwners returns the range of a group's IDs, and its added owner.
+func formatOwners(nodes []admin.NodeStatus) string {
+	last := nodes[len(nodes)-1].ID
+	if id, _ := topology.ParseNodeID(last); id.IsAdded() {
+		return formatOwners(nodes[:len(nodes)-1]) + ", " + last
+	}
+	return nodes[0].ID + " to " + last
 }

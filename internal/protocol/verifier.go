@@ -18,6 +18,7 @@ package protocol
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -50,6 +51,8 @@ type Config struct {
 	InheritedProofs []certificate.Evidence
 	// RequiredRestoreID is that of the registrylog.ObsoleteLogError that ended the previous start, or 0.
 	RequiredRestoreID uint64
+	// RefillLimits is zero except in the simulator, whose logs are short.
+	RefillLimits replica.RefillLimits
 	// MemoryAnchor is that of the failed verifier which this one replaces within a process, or zero.
 	MemoryAnchor recovery.MemoryAnchor
 }
@@ -95,7 +98,7 @@ func New(config Config, now time.Time) *Verifier {
 	v.stopIfRevoked()
 	v.Recovery = recovery.New(v.Host, v.Log, disk)
 	v.Auditor = precheck.NewAuditor(v.Host, config.Coordinator.Signatures)
-	v.Replica = replica.New(v.Host, v.Log, v.Auditor, v.Recovery, disk, config.FingerprintKey)
+	v.Replica = replica.New(v.Host, v.Log, v.Auditor, v.Recovery, disk, config.FingerprintKey, cmp.Or(config.RefillLimits, replica.DefaultRefillLimits))
 	v.Coordinator = coordinator.New(v.Host, v.Log, v.Replica, v.Auditor, config.Coordinator)
 	v.Voter = voter.New(v.Host, v.Log, v.Coordinator)
 	return v
@@ -163,6 +166,7 @@ func (v *Verifier) decodeMessage(from host.Peer, encoded wire.Encoded) wire.Mess
 }
 
 func (v *Verifier) handleVerifiedMessage(from host.Peer, encoded wire.Encoded) {
+	v.Log.ObserveSender(from.Node)
 	message := v.decodeMessage(from, encoded)
 	switch m := message.(type) {
 	case nil:
@@ -171,7 +175,8 @@ func (v *Verifier) handleVerifiedMessage(from host.Peer, encoded wire.Encoded) {
 		v.answerChallenge(from, m)
 		return
 	}
-	if v.isUnlisted(from) {
+	// A node that takes three replies for a quorum must get none from a group of six. The address book updates it.
+	if v.isUnlisted(from) || wire.HasAddedOwner(encoded) != v.Layout.HasAddedOwner {
 		v.Log.HandleUnlisted(from, message)
 		return
 	}

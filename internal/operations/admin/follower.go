@@ -59,8 +59,8 @@ func (f *follower) loadFiles() error {
 		return err
 	}
 	f.tlsConfig, f.directoryEndpoints = tlsCredentials.ClientConfig(), nil
-	for index, address := range mesh.AddressBook.Nodes {
-		f.revocations.RevokeBelow(topology.NodeID(index).String(), address.Keys.MinGeneration)
+	for node, address := range mesh.AddressBook.All() {
+		f.revocations.RevokeBelow(node.String(), address.Keys.MinGeneration)
 		if !address.IsRetired() {
 			f.directoryEndpoints = append(f.directoryEndpoints, address.API)
 		}
@@ -71,8 +71,9 @@ func (f *follower) loadFiles() error {
 // newObserver returns an observer, without connections, whose nodes are at endpoints.
 func (f *follower) newObserver(endpoints []string) *Observer {
 	observer := &Observer{Options: f.options, http: newHTTPClient(f.revocations.RestrictConfig(f.tlsConfig))}
+	observer.closeConnections = limitConnections(observer.http)
 	for _, endpoint := range endpoints {
-		observer.addresses = append(observer.addresses, topology.Address{API: endpoint})
+		observer.addresses.Nodes = append(observer.addresses.Nodes, topology.Address{API: endpoint})
 	}
 	return observer
 }
@@ -193,11 +194,11 @@ func pollLatestObserver(ctx context.Context, observers <-chan *Observer, interva
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	defer func() { observer.http.CloseIdleConnections() }()
+	defer func() { observer.Close() }()
 	for polls := time.Tick(interval); ; {
 		select {
 		case next := <-observers:
-			observer.http.CloseIdleConnections()
+			observer.Close()
 			observer = next
 		default:
 		}

@@ -73,9 +73,7 @@ func (r *Recovery) buildStatus() (status Status, describe func(*Recovery) string
 				"if this machine was rolled back or copied, run " + r.formatRestoreCommand() + " instead"
 		}
 	case r.run.isFencing:
-		describe = func(r *Recovery) string {
-			return "records from " + r.listOwners(r.host.Group, r.run.peers&^r.getCopied())
-		}
+		describe = (*Recovery).describeCopy
 	case r.needsRestore():
 		status.NeedsRestore, describe = true, (*Recovery).describeLoss
 	case r.log.HasWithheldTail() && r.judgeAnchor() == quorum.Trusted:
@@ -104,6 +102,14 @@ func (r *Recovery) needsResume() bool {
 	}
 	return !r.canRecoverFrom(reserved&^r.getUncopyable()) ||
 		a.isColdStart && r.judgeAnchor() == quorum.Unvouched && r.hasUncheckedEntries(reserved)
+}
+
+func (r *Recovery) describeCopy() string {
+	text := "records from " + r.listOwners(r.host.Group, r.run.peers&^r.getCopied())
+	if importedSize, totalSize := r.records.GetRefillProgress(); totalSize > 0 {
+		text += fmt.Sprintf(" (imported %d%% of %d MB)", 100*importedSize/totalSize, totalSize/1e6)
+	}
+	return text
 }
 
 func (r *Recovery) describeChoice() string {

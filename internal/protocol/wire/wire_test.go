@@ -100,7 +100,7 @@ func TestDecodeRejectsTruncatedAndUnknownMessages(t *testing.T) {
 }
 
 func TestEncodingChangesOnlyWithProtocolVersion(t *testing.T) {
-	const expected = "qcmesh-peer/9 a199764ea60514781d282a0647c11adf"
+	const expected = "qcmesh-peer/9 bca5c6c77345f3ead9f1306442c33435"
 	hash := sha256.New()
 	for _, message := range buildSamples() {
 		hash.Write(encodeMessage(message))

@@ -43,12 +43,12 @@ func (m *mesh) placeNodes(ids ...topology.NodeID) authority.Signed {
 	book := &m.addressBook
 	book.Version++
 	for _, id := range ids {
-		book.Nodes[id].Peer = fmt.Sprintf("%s.version-%d", id, book.Version)
-		book.Nodes[id].API = book.Nodes[id].Peer
+		book.Find(id).Peer = fmt.Sprintf("%s.version-%d", id, book.Version)
+		book.Find(id).API = book.Find(id).Peer
 	}
 	signed := m.signAddressBook()
 	for _, id := range ids {
-		m.nodes[id].placement = placement{address: book.Nodes[id].Peer, addressBook: signed, keyGeneration: book.Nodes[id].Keys.MinGeneration}
+		m.getNode(id).placement = placement{address: book.Find(id).Peer, addressBook: signed, keyGeneration: book.Find(id).Keys.MinGeneration}
 	}
 	return signed
 }
@@ -69,7 +69,10 @@ func (m *mesh) placeAllNodes() {
 
 // findAddressedProcess returns the process that sender's address book leads to, or nil.
 func (n *node) findAddressedProcess(sender *process) *process {
-	return n.findProcessAt(sender.verifier.Log.GetAddressBook().Nodes[n.id].Peer, int(n.routes>>sender.node.id&1))
+	if !sender.verifier.Log.GetAddressBook().Has(n.id) {
+		return nil
+	}
+	return n.findProcessAt(sender.verifier.Log.GetAddressBook().Find(n.id).Peer, int(n.routes>>n.mesh.getIndex(sender.node.id)&1))
 }
 
 // findProcessAt returns a process that listens at address, or nil. Of two, choice selects one.
@@ -97,8 +100,10 @@ func (n *node) switchOffIsolatedCopy() {
 		if len(n.disks) == 1 || d.process == nil || d.address == n.address && (d == n.current || d.process == n.findAddressedProcess(d.process)) {
 			continue
 		}
-		known := d.process.verifier.Log.GetAddressBook().Nodes
-		if n.mesh.countOwners(n.group, func(peer *node) bool { return peer != n && known[peer.id].Peer == peer.address }) == 0 {
+		known := d.process.verifier.Log.GetAddressBook()
+		if n.mesh.countOwners(n.group, func(peer *node) bool {
+			return peer != n && known.Has(peer.id) && known.Find(peer.id).Peer == peer.address
+		}) == 0 {
 			n.switchOff(d)
 			return
 		}
@@ -182,9 +187,9 @@ func (g *faultGenerator) moveNode(p *process) {
 	}
 	g.mark(replacedMachine)
 	oldMachine := n.disks[0]
-	if int(n.group) >= g.genesis.GroupCount {
+	if int(n.group) >= g.genesis.GroupCount || n.id.IsAdded() {
 		// Nodes take a move of an added node without a new key for another copy's addition.
-		g.addressBook.Nodes[n.id].Keys = topology.KeyState{MinGeneration: topology.KeyGeneration(g.addressBook.Version + 1)}
+		g.addressBook.Find(n.id).Keys = topology.KeyState{MinGeneration: topology.KeyGeneration(g.addressBook.Version + 1)}
 	}
 	signed := g.placeNodes(n.id)
 	n.replaceDisk(emptyImage)
@@ -213,24 +218,24 @@ func (p *process) installAddressBook(signed authority.Signed) {
 	})
 }
 
-// republishAddressBook is `topology activate`, which the operator runs if a change reached too
-// few nodes. It gives the book to one owner of each group at a time, and only to one that
-// has heard of it on an unverified link, and cannot get it from a peer at an address which it knows.
-func (m *mesh) republishAddressBook(version uint64) {
+// commitAddressBook is the end of each command that changes the address book. It repeats the book at the
+// owners of group 0 until a majority has stored it, and leaves every other node to the protocol.
+func (m *mesh) commitAddressBook(version uint64) {
 	if version != m.addressBook.Version {
 		return
 	}
-	hasBook := func(p *process) bool { return p != nil && p.verifier.Log.GetAddressBook().Version >= version }
-	informedGroups := make(map[topology.GroupID]bool)
-	for _, n := range m.listUnretiredNodes() {
-		p := n.findProcessAt(n.address, int(n.routes&1)) // Of two copies, the command reaches the one that peers reach.
-		if p == nil || hasBook(p) || !p.verifier.Log.MayLackAddressBook() {
-			continue
+	findProcess := func(n *node) *process { return n.findProcessAt(n.address, int(n.routes&1)) }
+	hasBook := func(n *node) bool {
+		p := findProcess(n)
+		return p != nil && p.verifier.Log.GetAddressBook().Version >= version
+	}
+	for _, n := range m.getOwners(topology.RegistryGroup) {
+		if m.countOwners(topology.RegistryGroup, hasBook) >= m.layout.Majority() {
+			return
 		}
-		if !informedGroups[n.group] && m.countOwners(n.group, func(peer *node) bool { return hasBook(peer.findAddressedProcess(p)) }) == 0 {
-			informedGroups[n.group] = true
+		if p := findProcess(n); p != nil && !hasBook(n) {
 			p.installAddressBook(m.signAddressBook())
 		}
 	}
-	m.schedule(time.Second, func() { m.republishAddressBook(version) })
+	m.schedule(time.Second, func() { m.commitAddressBook(version) })
 }

@@ -94,6 +94,7 @@ func startProcess(n *node, d *disk) *process {
 		Key:               d.getKey(n.id),
 		InheritedProofs:   d.inheritedProofs,
 		RequiredRestoreID: d.requiredRestoreID,
+		RefillLimits:      m.imports.getLimits(),
 		MemoryAnchor:      d.memoryAnchor,
 	}, p.getTime())
 	d.requiredRestoreID, d.memoryAnchor = 0, recovery.MemoryAnchor{}

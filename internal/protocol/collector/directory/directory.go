@@ -49,7 +49,7 @@ type Directory struct {
 }
 
 // New returns a directory that is filled from the verifiers at seeds.
-// A node passes its mesh's group size as trustedReplicas, and a client passes 0.
+// A node passes its mesh's initial group size as trustedReplicas, and a client passes 0.
 func New(seeds []string, trustedReplicas int) *Directory {
 	seeds = slices.Compact(slices.Sorted(slices.Values(seeds)))
 	return &Directory{
@@ -76,8 +76,8 @@ func (d *Directory) ListSeeds() []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(d.seeds, d.reloadedSeeds))))
 }
 
-// GetReplicas returns the group size, or 0 while it is not confirmed.
-func (d *Directory) GetReplicas() int { return d.GroupSize.GetReplicas() }
+// GetLayout returns the layout, whose Replicas is 0 while the group size is not confirmed.
+func (d *Directory) GetLayout() topology.Layout { return d.GroupSize.getLayout() }
 
 // GetMeshName returns the name in the latest lookup's reply, or "". A false one only wastes the client's signature
 // checks, because a request names the mesh for which it was checked.
@@ -91,12 +91,27 @@ func (d *Directory) GetMeshName() string {
 func (d *Directory) SetNodes(addressBookVersion uint64, nodes []clientwire.Node) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.joinNodes(report{reporter: unnamedReporter, addressBookVersion: addressBookVersion}, nodes)
+	d.joinNodes(report{reporter: UnnamedReporter, addressBookVersion: addressBookVersion}, nodes)
+}
+
+// SetReportedNodes is SetNodes for a list from the verifier origin, whose revocations can end with its key.
+func (d *Directory) SetReportedNodes(origin Origin, addressBookVersion uint64, nodes []clientwire.Node) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	addresses := make([]clientwire.Node, len(nodes))
+	for index, node := range nodes {
+		known := d.nodes[node.ID]
+		known.joinRevocation(report{reporter: origin.Node, keyGeneration: origin.KeyGeneration, addressBookVersion: addressBookVersion}, node.MinKeyGeneration)
+		d.nodes[node.ID], addresses[index] = known, clientwire.Node{ID: node.ID, Endpoint: node.Endpoint}
+	}
+	d.joinNodes(report{reporter: UnnamedReporter, addressBookVersion: addressBookVersion}, addresses)
 }
 
 // Origin is the verifier that sent a reply.
 type Origin struct {
 	Node topology.NodeID
+	// KeyGeneration is that of its TLS key.
+	KeyGeneration topology.KeyGeneration
 	// Link identifies the connection, and must be comparable.
 	Link any
 	// FollowsFailure means that the known addresses have led to no majority.
@@ -107,7 +122,7 @@ type Origin struct {
 func (d *Directory) JoinReply(origin Origin, reply *clientwire.LookupReply, isPage bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.joinNodes(report{origin.Node, origin.Link, reply.AddressBookVersion, origin.FollowsFailure}, reply.Nodes)
+	d.joinNodes(report{origin.Node, origin.Link, reply.AddressBookVersion, origin.FollowsFailure, origin.KeyGeneration}, reply.Nodes)
 	if d.NeedsMeshName && certificate.ValidateName("mesh", reply.MeshName) == nil {
 		d.meshName = reply.MeshName
 	}
@@ -183,7 +198,7 @@ func (d *Directory) ListNodeIDs() []topology.NodeID {
 // ListGroups returns, in order, the groups of the known nodes.
 func (d *Directory) ListGroups() []topology.GroupID {
 	groups := make(map[topology.GroupID]bool)
-	if layout := (topology.Layout{Replicas: d.GetReplicas()}); layout.Replicas > 0 {
+	if layout := d.GetLayout(); layout.Replicas > 0 {
 		for _, id := range d.ListNodeIDs() {
 			groups[layout.Group(id)] = true
 		}
