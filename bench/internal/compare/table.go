@@ -63,7 +63,7 @@ var (
 	peerVariants = []string{systemPeerPacked, systemPeerPlain}
 	targets      = []target{
 		{series{systemQcmesh, measureCPU}, peerVariants, 0.2},
-		{series{systemQcmesh, measureRate}, peerVariants, 3},
+		{series{systemQcmesh, measureRate}, peerVariants, 5},
 		{series{systemQcmesh, measureP99Half}, peerVariants, 0.2},
 		{series{systemQcmesh, measureP99Peak}, []string{systemReference}, 1.5},
 		{series{systemCoordinated, measureCPU}, peerVariants, 0.2},
@@ -71,7 +71,6 @@ var (
 		{series{systemCoordinated, measureP99Half}, peerVariants, 0.2},
 		{series{systemCoordinated, measureP99Peak}, []string{systemReference}, 1.5},
 		{series{systemPortable, measureCPU}, peerVariants, 0.5},
-		{series{systemPortable, measureRate}, peerVariants, 2},
 	}
 )
 

@@ -1,8 +1,8 @@
 package loadgen
 
 import (
-	"fmt"
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
