@@ -90,7 +90,7 @@ func (r *Resolver) AwaitPlacement(call Waiter, key certificate.Key) {
 func (r *Resolver) startLookup(l *lookup, links []*linkpool.Link) {
 	l.resolver, l.timer.Handler = r, l
 	l.request.ID, l.failure = r.issueID(), outcome.Outcome{Err: context.DeadlineExceeded}
-	l.request.IncludeMeshName = r.directory.NeedsMeshName
+	l.request.IncludeMeshName = true
 	l.unanswered, l.asked, l.startedAt, l.initialCallCount = links, slices.Clone(links), r.clock.Now(), len(l.calls)
 	r.open = append(r.open, l)
 	r.clock.SetTimer(&l.timer, r.clock.Now().Add(HedgeDelay))
@@ -138,7 +138,7 @@ func (r *Resolver) HandleReply(link *linkpool.Link, reply *clientwire.LookupRepl
 		r.failLookupLink(l, outcome.Outcome{Err: err})
 		return
 	}
-	r.directory.JoinReply(directory.Origin{Node: link.Node, Link: link, FollowsFailure: l.followsFailure}, reply, l.isPage())
+	r.directory.JoinReply(directory.Origin{Node: link.Node, KeyGeneration: link.GetKeyGeneration(), Link: link, FollowsFailure: l.followsFailure}, reply, l.isPage())
 	if len(reply.Nodes) > 0 {
 		r.pool.LimitGroupVersions()
 	}
