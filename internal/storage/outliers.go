@@ -1,7 +1,7 @@
 package storage
 
 const (
-	maxOutlierCount = 32
+	maxLowOutlierCount = 32
 	// A row of up to maxUnorderedCount entries has only outliers.
 	maxUnorderedCount = 16
 	// A gap of minOutlierGapRatio times the mean separates the outliers from the other rounds.
@@ -23,7 +23,7 @@ func computeOutlierBits(round uint64) uint64 {
 	return 1<<(hash%64) | 1<<(hash>>6%64) | 1<<(hash>>12%64) | 1<<(hash>>18%64)
 }
 
-// findOutliers is for a row with entryCount rounds up to highest. lowestRounds has the first maxOutlierCount+1, or all.
+// findOutliers is for a row with entryCount rounds up to highest. lowestRounds has the first maxLowOutlierCount+1, or all.
 func findOutliers(lowestRounds []uint64, entryCount int, highest uint64) (found outliers) {
 	if entryCount <= maxUnorderedCount {
 		found = outliers{count: uint32(entryCount), through: highest}

@@ -81,7 +81,7 @@ func (w *runWriter) extendFooter(format leafFormat) {
 			spaces = append(spaces, spaceRow{space: next.space, lowest: next.round, times: w.times[next.space]})
 		}
 		last := &spaces[len(spaces)-1]
-		if len(w.lowestRounds) <= maxOutlierCount {
+		if len(w.lowestRounds) <= maxLowOutlierCount {
 			w.lowestRounds = append(w.lowestRounds, next.round)
 		}
 		last.frontier, last.endRank = last.join(newFrontier(next.round)), w.run.entryCount+i+1
