@@ -17,3 +17,6 @@ Letting unvouched disks confirm a first start again would have ended both, and r
 and their nodes name `restore --all`. `registry apply` also ends that wait if `admin/` records no epoch there.
 
 **Tests.** `TestGroupsThatWaitForEachOthersFirstStartAskForResume`, `TestGroupWhoseFirstStartWaitsForAnotherNamesTheCommands`, and a mutant.
+
+Seed 230541209 (groups of six, at 7fbbb816) was related, and a gap of the simulator. A first start left two disks new, while two other owners ran twice. The group rightly asked for `resume`,
+but the simulated operator signs nothing for a duplicated node. It now discards the surplus copies first, only in a group that has new disks and needs those owners.

@@ -41,9 +41,34 @@ func (m *mesh) observeStatus(p *process) {
 		m.schedule(m.drawDuration(operatorDelay), func() {
 			delete(o.alertedGroups, group)
 			if !o.isOperatorAbsent && (m.countVoters(group) < m.layout.Majority() || p.isRunning() && p.isWaitingBetweenValues()) {
+				if status.NeedsResume {
+					m.discardCopiesOfFirstStart(group)
+				}
 				m.resumeGroup(group, (*process).deservesStatement)
 			}
 		})
+	}
+}
+
+// discardCopiesOfFirstStart makes a statement true for duplicated nodes, if a group needs them because its first start has left
+// other disks new. The bound on faults has counted those disks as intact, since no majority had been active then.
+func (m *mesh) discardCopiesOfFirstStart(group topology.GroupID) {
+	isNew := func(n *node) bool { return n.incarnation == 0 }
+	isSingle := func(n *node) bool { return !isNew(n) && len(n.disks) == 1 }
+	if m.countOwners(group, isNew) == 0 || m.countOwners(group, isSingle) >= m.layout.Majority() {
+		return
+	}
+	for _, n := range m.getOwners(group) {
+		for _, d := range n.disks {
+			if n.current == nil || isNew(n) || d == n.current {
+				continue
+			}
+			m.logf("the operator discards a copy of %s", n.id)
+			if d.process != nil {
+				d.process.crash()
+			}
+			n.removeDisk(d)
+		}
 	}
 }
 
