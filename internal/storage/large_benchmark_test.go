@@ -66,6 +66,8 @@ type largeStore struct {
 
 const (
 	dailySpaceCount = 2000
+	// With more spaces, the scaled-down runs would have only outliers.
+	randomSpaceCount = 100
 	// One record in rewriteInterval replaces a recent one, as after a re-check. One in permanentInterval is never pruned, like a registry entry.
 	rewriteInterval, permanentInterval = 100, 10_000
 	// dailyRecheckCount records of earlier days are replaced too. A node does that once per epoch and day, or week.
@@ -76,7 +78,7 @@ const (
 
 func (s *largeStore) getKey(day, index int) Key {
 	if s.hasRandomRounds {
-		return Key{Space: uint32(index % dailySpaceCount), Round: mixBits(uint64(day*s.dailyCount + index))}
+		return Key{Space: uint32(index % randomSpaceCount), Round: mixBits(uint64(day*s.dailyCount + index))}
 	}
 	return Key{Space: uint32(day*dailySpaceCount + index%dailySpaceCount), Round: uint64(index / dailySpaceCount)}
 }
@@ -182,7 +184,7 @@ func (s *largeStore) fillStore() {
 			if step := s.dailyCount / dailyRecheckCount; day > 0 && index%step == 0 {
 				s.Put(s.getKey(rand.N(day), rand.N(s.dailyCount)), 2, value)
 			}
-			if day == s.dayCount-2 && index < dailySpaceCount {
+			if !s.hasRandomRounds && day == s.dayCount-2 && index < dailySpaceCount {
 				s.Put(Key{Space: s.getKey(day, index).Space, Round: math.MaxUint64}, 1, value)
 			}
 			if index%permanentInterval == 0 {

@@ -34,7 +34,11 @@ type sample struct{ scheduledAt, answeredAt time.Time }
 type samples []sample
 
 // loadResult has the requests of one call of runUnderLoad.
-type loadResult struct{ newKeys, oldKeys samples }
+type loadResult struct {
+	newKeys, oldKeys samples
+	// sends end when the generator has submitted the request.
+	sends samples
+}
 
 func newGenerator(ctx context.Context, h *history, clientDirectory string, newKeyRate float64) (*generator, error) {
 	config, err := client.LoadConfig(clientDirectory)
@@ -102,6 +106,7 @@ func (g *generator) runUnderLoad(ctx context.Context, action func(context.Contex
 				request.answeredAt = time.Now()
 				*kind = append(*kind, request)
 			})
+			result.sends = append(result.sends, sample{scheduledAt, time.Now()})
 		}
 	})
 	err := action(ctx)
@@ -136,6 +141,6 @@ func (s samples) computePercentile(fraction float64) float64 {
 // formatLatencies has the ratio of the new keys' p99 to baselineP99.
 func (r loadResult) formatLatencies(baselineP99 float64) string {
 	p99 := r.newKeys.computePercentile(0.99)
-	return fmt.Sprintf("p99 %.1f ms (%.1fx), old %.1f, max %.0f", p99, p99/baselineP99,
+	return fmt.Sprintf("p50 %.1f, p99 %.1f ms (%.1fx), send %.1f, old %.1f, max %.0f", r.newKeys.computePercentile(0.5), p99, p99/baselineP99, r.sends.computePercentile(0.99),
 		r.oldKeys.computePercentile(0.99), slices.Concat(r.newKeys, r.oldKeys).computePercentile(1))
 }
