@@ -25,7 +25,11 @@ def kill_during_starts(mesh, nodes):
 def run_test(work_directory):
     current_binary = harness.QCMESH
     harness.QCMESH = build_release(work_directory, RELEASE)
-    mesh, signers = start_mesh(work_directory)
+    mesh, signers = Mesh(f"{work_directory}/mesh"), create_signers("eur")
+    mesh.start_until_ready(NODES)
+    lines = [{"lineage": {"id": signer.id, "publicKey": signer.public_key}} for signer in signers]
+    lines.append({"committee": {"name": "eur", "epoch": "1", "threshold": 7, "members": [signer.id for signer in signers]}})
+    mesh.run_command("registry", "apply", "-", input_text="\n".join(map(json.dumps, lines)))  # Earlier releases lack the harness's flags.
     mesh.run_command("load", "--rate", 1000, "--duration", "40s", "--committees", 20, "--signers", 220, "--conflict-rate", 0)
     accept_first_digest(mesh, signers)
     time.sleep(3)  # Anti-entropy gives every owner every record.
