@@ -7,7 +7,7 @@ One machine cannot say: the verifiers alone need about 250 cores, and the client
 
 ## Problem
 
-`qcmesh check` needed every shard's history, and 95 million requests are about 3 GB. Each file also repeats the population, which is 3 MB. The machines allow 64 MiB per copy.
+`qcmesh check` needed every shard's history, and 95 million requests are about 3.5 GB. Each file also repeats the population, which is 3 MB. The machines allow 64 MiB per copy.
 Both digests of a conflict came from one shard, so only the spray tested P1 between machines.
 
 ## What a shard exports
@@ -35,3 +35,4 @@ One of 400 signs 232,500 certificates in 22 CPU seconds and 226 MB (AMD EPYC, a 
 
 An owner delays its vote for at most a second, and the last re-check came 500 ms after the conflict. Evidence that took longer was next seen by the listing at the end of the run.
 That probably explains the 30 to 39 s of [the runs with faults](checked-runs-at-scale.md), which lasted 30 and 40 s. Re-checks now follow after 1.5 s and at doubling delays, so a longer time is at most twice too high.
+A rehearsal then showed 35 s for the signers of the spray, whose first shard had got only holds. The sprayed key is now re-checked too, and another shard's answer counts, plus the clock skew.

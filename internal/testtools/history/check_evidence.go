@@ -2,6 +2,7 @@ package history
 
 import (
 	"crypto/ed25519"
+	"math"
 	"slices"
 	"time"
 
@@ -107,7 +108,7 @@ func isAuthentic(proof *certificate.Evidence, mesh string) bool {
 }
 
 // measureEvidence returns, per equivocator, the time from the conflicting request
-// to the first response that showed its evidence as stored, on one clock. It
+// to the first response that showed its evidence as stored, plus the clock skew if another shard got it. It
 // also counts the equivocators for which no response showed that. It covers only the conflicts of phase.
 func (c *checker) measureEvidence(phase Phase) (delays []time.Duration, unconfirmedCount int) {
 	for signer, equivocated := range c.equivocatedSince {
@@ -118,12 +119,18 @@ func (c *checker) measureEvidence(phase Phase) (delays []time.Duration, unconfir
 		if second := findSecond(sent.offset - c.histories[sent.source].TimedStart); second < phase.Start || second >= phase.End {
 			continue
 		}
-		stored := c.storedSince[signer]
-		if index := slices.IndexFunc(stored, func(shown instant) bool { return shown.source == sent.source }); index >= 0 {
-			delays = append(delays, max(0, stored[index].offset-sent.offset))
-		} else {
+		if len(c.storedSince[signer]) == 0 {
 			unconfirmedCount++
+			continue
 		}
+		delay := time.Duration(math.MaxInt64)
+		for _, shown := range c.storedSince[signer] {
+			if shown.source != sent.source {
+				shown.offset += c.clockSkew
+			}
+			delay = min(delay, c.subtract(shown, sent))
+		}
+		delays = append(delays, max(0, delay))
 	}
 	return delays, unconfirmedCount
 }

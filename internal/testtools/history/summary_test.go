@@ -121,6 +121,12 @@ func TestEvidenceDelayBelongsToThePhaseOfItsConflict(t *testing.T) {
 	}
 }
 
+func TestEvidenceDelayAddsTheClockSkewToAnotherShardsAnswer(t *testing.T) {
+	probes := func(start time.Duration) []step { return []step{sendProbe(start, low).withRefusal(overlap)} }
+	report := mergeShards(t, newRun([]step{acceptedX}, append(probes(900), sendRequest(20, 30, 1, high)), probes(110)))
+	require.Equal(t, "delay in ms", report.ConflictToStored.MaxMs, 120-20+50)
+}
+
 func TestMergeKeepsTheShardsOwnViolations(t *testing.T) {
 	wrong := slices.Repeat([]step{sendProbe(0, low>>1).withAcceptance(0)}, maxExamplesPerRule+1)
 	report := mergeShards(t, newRun(wrong, wrong))

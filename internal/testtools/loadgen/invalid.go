@@ -87,11 +87,17 @@ func (p *planner) planConflict(c conflict) []request {
 		p.followUps = append(p.followUps, p.newProbe(c, 0))
 		routed.followUp = uint32(len(p.followUps))
 		requests = append(requests, routed, direct, recheck)
-		// An owner waits only a second for evidence. Without these, the final listing would date any that takes longer.
-		for delay := firstLateRecheck * p.config.MaxConflictGap; 0 < delay && delay < min(maxRecheckDelay, p.config.Duration-conflictOffset); delay *= 2 {
-			recheck.offset = conflictOffset + delay
-			requests = append(requests, recheck)
-		}
+		requests = append(requests, p.planLateRechecks(recheck, conflictOffset)...)
+	}
+	return requests
+}
+
+// planLateRechecks repeats recheck after conflictOffset. An owner waits only a second for evidence, so
+// the final listing would otherwise be the first response to show any that takes longer.
+func (p *planner) planLateRechecks(recheck request, conflictOffset time.Duration) (requests []request) {
+	for delay := firstLateRecheck * p.config.MaxConflictGap; 0 < delay && delay < min(maxRecheckDelay, p.config.Duration-conflictOffset); delay *= 2 {
+		recheck.offset = conflictOffset + delay
+		requests = append(requests, recheck)
 	}
 	return requests
 }
@@ -137,6 +143,9 @@ func (p *planner) planSpray(committee int) []request {
 	}
 	if p.config.Spray == SprayForged {
 		requests = append(requests, valid)
+	}
+	if p.config.Spray == SprayConflicting && p.config.ShardIndex == 0 {
+		requests = append(requests, p.planLateRechecks(p.newRequest(history.KindConflict, 0, valid.subject, allMembers), p.config.SprayAt)...)
 	}
 	return requests
 }

@@ -131,6 +131,24 @@ func TestShardsShareOnlyContestedKeys(t *testing.T) {
 	}
 }
 
+func TestContestedKeysAreRecheckedAtDoublingDelays(t *testing.T) {
+	w := newTestWorkload(t, func(c *Config) { c.Rate, c.Duration, c.ConflictRate, c.Spray = 1, time.Minute, 0.01, SprayConflicting })
+	offsets := make(map[uint32][]time.Duration)
+	for _, r := range w.timed {
+		if r.kind == history.KindConflict {
+			offsets[r.subject] = append(offsets[r.subject], r.offset)
+		}
+	}
+	for subject, sent := range offsets {
+		if last := sent[len(sent)-3:]; last[1]-last[0] != 6*time.Second || last[2]-last[1] != 12*time.Second {
+			t.Errorf("subject %d is sent at %v, expected gaps of 6 s and 12 s at the end", subject, sent)
+		}
+	}
+	if len(offsets) != 3 {
+		t.Errorf("%d subjects are re-checked, expected a conflict's two and the spray's one", len(offsets))
+	}
+}
+
 func TestSeedFixesTheScheduleButNotTheKeys(t *testing.T) {
 	first, second := newTestWorkload(t, func(*Config) {}), newTestWorkload(t, func(*Config) {})
 	if !slices.Equal(first.timed, second.timed) {
