@@ -20,6 +20,8 @@ func IsDiskFault(err error) bool {
 // restartState is the progress of the replacement of a failed verifier.
 type restartState struct {
 	reopenAt time.Time
+	// isUrgent lets the reopen start before reopenAt, once the failed verifier has answered all requests.
+	isUrgent bool
 	// isStoreSetAside keeps a repeated reopen from moving the new store too. A running reopen owns it.
 	isStoreSetAside bool
 	// requiredRestoreID has made that store obsolete, or is 0. A running reopen owns it.
@@ -52,9 +54,11 @@ func (l *Loop) recoverFromFailure() error {
 			message = "acknowledging nothing until the node has recovered again"
 		}
 		l.Logger.Error(message, "error", cause)
-		r.reopenAt = now.Add(reopenDelay)
+		// A salvage ends a corruption, so only a repeated failure waits.
+		r.isUrgent = errors.Is(cause, storage.ErrCorrupt) && now.Sub(l.lastFailureTime) > 2*reopenDelay
+		r.reopenAt, l.lastFailureTime = now.Add(reopenDelay), now
 	}
-	if now.Before(r.reopenAt) || l.verifier.Coordinator.HasOpenRequests() {
+	if requests := l.verifier.Coordinator; now.Before(r.reopenAt) && (!r.isUrgent || requests.IsBusy()) || requests.HasOpenRequests() {
 		return nil
 	}
 	if r.result == nil {
@@ -72,7 +76,7 @@ func (l *Loop) recoverFromFailure() error {
 		return result.err
 	default:
 		l.Logger.Error("cannot open the data directory; retrying", "error", result.err)
-		r.reopenAt = now.Add(reopenDelay)
+		r.reopenAt, r.isUrgent = now.Add(reopenDelay), false
 	}
 	return nil
 }

@@ -112,7 +112,7 @@ func (c *Coordinator) revisitOperation(o *operation) {
 	}
 	switch {
 	case o.isFinished():
-	case c.host.IsDue(o.deadline):
+	case c.host.IsDue(o.deadline) || c.host.Err() != nil:
 		o.IsKeySpecific = o.stage == stageEvidence || o.stage == stageSeal || !o.attempt.markDeadline.IsZero()
 		c.finish(o, c.buildHold(certificate.ReasonNoMajority))
 	case o.VoteResponder == nil && !o.isLoading && c.host.IsDue(o.attempt.nextSend):

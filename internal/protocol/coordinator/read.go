@@ -174,7 +174,7 @@ func (c *Coordinator) revisitReads() {
 		if c.finishRead(r) {
 			return true
 		}
-		if c.host.IsDue(r.deadline) {
+		if c.host.IsDue(r.deadline) || c.host.Err() != nil {
 			r.done(nil, fmt.Errorf("%w: no majority of group %d answered", host.ErrUnavailable, r.view.Group))
 			return true
 		}

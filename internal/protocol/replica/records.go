@@ -74,7 +74,7 @@ func (r recoveredRecords) FinishRecovery() {
 	r.saveCursors() // A repair that was abandoned has reset them.
 	r.renewDisputes()
 	r.releaseLastActive()
-	r.endRefill()
+	r.refill.finishRefill()
 	r.finishRepair()
 	clear(r.statementCopies[:])
 }

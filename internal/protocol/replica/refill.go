@@ -18,7 +18,7 @@ var refillKey = storage.Key{Space: host.SpaceRefill}
 
 // refillProgress is the stored state of a refill. The zero value means that there is none.
 type refillProgress struct {
-	// isOpen lasts from the first start on an empty store until its recovery ends.
+	// isOpen lasts from the first start on an empty store until its recovery ends. The export then serves the peers that are not copied yet.
 	isOpen bool
 	// The rest is zero until the peer at slot has created export.
 	slot   int
@@ -80,10 +80,23 @@ func (r *Replica) loadRefill(logEnd storage.Position, limits RefillLimits) {
 
 // endRefill leaves whatever remains to the ordinary copies.
 func (r *Replica) endRefill() {
-	if s := &r.refill; s.isOpen {
+	if s := &r.refill; s.isOpen || s.export.ID != 0 {
 		*s = refill{Replica: r, limits: s.limits}
 		r.host.Put(refillKey, 0, &s.refillProgress)
 	}
+}
+
+// finishRefill runs at the end of a recovery.
+func (s *refill) finishRefill() {
+	if !s.isOpen {
+		return
+	}
+	if !s.isImported() {
+		s.endRefill()
+		return
+	}
+	s.isOpen = false
+	s.host.Put(refillKey, 0, &s.refillProgress)
 }
 
 func (s *refill) abandonRefill(reason string) {
@@ -118,7 +131,7 @@ func (s *refill) isCovered() bool { return slices.Contains(s.listCovered(), s.ex
 
 // isWaitingForSource reports whether step 1 or 2 runs.
 func (s *refill) isWaitingForSource() bool {
-	return s.export.ID != 0 && (!s.isImported() || !s.isCovered() && (s.sources[s.slot].isCopying || s.cursors.copied[s.slot] == wire.Cursor{}))
+	return s.isOpen && s.export.ID != 0 && (!s.isImported() || !s.isCovered() && (s.sources[s.slot].isCopying || s.cursors.copied[s.slot] == wire.Cursor{}))
 }
 
 // isPostponed reports whether the copy from the peer at slot waits for an earlier step.

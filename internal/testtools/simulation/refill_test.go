@@ -95,6 +95,21 @@ func TestRefillComparesOnlyWhatItsSourceLacks(t *testing.T) {
 	})
 }
 
+func TestRefilledOwnerDoesNotCompareAPeerThatWasDown(t *testing.T) {
+	runImportScenario(t, 6, func(s *scenario) {
+		refilled, absent := s.nodes[0], s.nodes[5]
+		s.acceptImportedKeys(refilled)
+		absent.crash()
+		s.startRefill(refilled, s.nodes[1])
+		s.waitForRecovery(refilled)
+		s.limitComparison(matchReceiver(refilled))
+		refilled.restartProcess()
+		absent.start()
+		s.waitUntilSettled()
+		s.runFor(3 * longWait)
+	})
+}
+
 func TestInterruptedRefillResumes(t *testing.T) {
 	for name, interrupt := range map[string]func(s *scenario){
 		"target": func(s *scenario) { s.nodes[0].restartProcess() },
