@@ -146,3 +146,20 @@ func TestForgedRecordIsInNoReportAndTakesNoKey(t *testing.T) {
 	exported := readAcceptances(t, runPrune(p.Mesh, "--older-than=0", "--export-directory", t.TempDir()).Export.Path)
 	meshtest.RequireEqual(t, "exported acceptances", len(exported), len(expected))
 }
+
+func TestRestoreFromSnapshotsKeepsUnverifiedAcceptancesAndNoForgery(t *testing.T) {
+	t.Parallel()
+	p, owners := startPrecheckTest(t), []topology.NodeID{0, 1, 2, 3, 4, 5}
+	acceptedRound, forgedRound := p.acceptUnchecked(), p.storeForgery()
+	rollBack := p.BackUpDisks(owners...)
+	p.acceptNextRound()
+	rollBack()
+	waitForRecoveryState(t, p.Mesh, "qcmesh restore", owners...)
+	p.RunCommand(exitSuccess, "restore")
+
+	accepted := meshtest.SignFirst(p.committee, acceptedRound).HeadDigest
+	refusal := p.requireReason(meshtest.SignFirst(p.committee, forgedRound), certificate.ReasonSealed)
+	meshtest.RequireEqual(t, "digests of the forged round", len(refusal.PossiblyAcceptedDigests), 0)
+	refusal = p.requireReason(meshtest.SignConflict(p.committee, acceptedRound), certificate.ReasonSealed)
+	meshtest.RequireEqual(t, "digests of the accepted round", refusal.PossiblyAcceptedDigests, []certificate.Digest{accepted})
+}
