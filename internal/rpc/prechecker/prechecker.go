@@ -1,7 +1,7 @@
 // Package prechecker checks a certificate's signatures in the client, so that its owners need not.
 //
-// It checks only certificates whose keys all have a table. That takes no longer than an owner's check, so it adds no
-// latency. Any other certificate is left to the owners, and its tables are built meanwhile.
+// It checks only certificates whose keys nearly all have a table. That takes about as long as an owner's check, so it
+// adds no latency. Any other certificate is left to the owners, and its tables are built meanwhile.
 // journal/decisions/client-prechecks.md compares this with other designs.
 package prechecker
 
@@ -20,6 +20,8 @@ import (
 const (
 	// tableBytes has room for about 20,000 signers. On Linux, only the tables that were built take memory.
 	tableBytes = 32 << 20
+	// maxMissingTableCount is the number of lanes of an AVX2 register. Those tables take less time than the rest of the check.
+	maxMissingTableCount = 4
 	// threadsPerBuilder gives table building at most a quarter of the threads, and at least one.
 	threadsPerBuilder = 4
 	// maxBatchSize bounds the calls that wait for one another in a worker.
@@ -79,14 +81,14 @@ func (c *Checker) CheckLater(call *collector.Call, mesh string, start func(*coll
 	}
 }
 
-// lookUpTables reports whether all keys of signed have a table. Otherwise it starts to build them, if a builder is free.
-func (c *Checker) lookUpTables(signed *certificate.Certificate) (hasAll bool) {
+// lookUpTables reports whether enough keys of signed have a table. Otherwise it starts to build the others, if a builder is free.
+func (c *Checker) lookUpTables(signed *certificate.Certificate) (hasEnough bool) {
 	var buffer [certificate.MaxSignatures]*[32]byte
 	publicKeys := buffer[:len(signed.Signatures)]
 	for index := range publicKeys {
 		publicKeys[index] = (*[32]byte)(&signed.Signatures[index].PublicKey)
 	}
-	if verifier := c.verifier.Load(); verifier != nil && verifier.HasTables(publicKeys) {
+	if verifier := c.verifier.Load(); verifier != nil && verifier.CountMissingTables(publicKeys) <= maxMissingTableCount {
 		return true
 	}
 	if int(c.builderCount.Add(1)) > max(runtime.GOMAXPROCS(0)/threadsPerBuilder, 1) {

@@ -47,8 +47,9 @@ func TestOnlyValidCertificatesOfKnownSignersArePrechecked(t *testing.T) {
 		}
 		requireMesh("known signers", signCertificate(0, 1), meshName, meshName)
 		requireMesh("another mesh", signCertificate(0, 1), "staging", "")
-		requireMesh("some new signers", signCertificate(4, 2), meshName, "")
-		requireMesh("the same signers again", signCertificate(4, 3), meshName, meshName)
+		requireMesh("four new signers", signCertificate(4, 2), meshName, meshName)
+		requireMesh("five new signers", signCertificate(9, 2), meshName, "")
+		requireMesh("the same signers again", signCertificate(9, 3), meshName, meshName)
 		for index := range signCertificate(0, 4).Signatures {
 			invalid := signCertificate(0, 4)
 			invalid.Signatures[index].Signature[index] ^= 1
