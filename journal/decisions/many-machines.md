@@ -36,3 +36,14 @@ One of 400 signs 232,500 certificates in 22 CPU seconds and 226 MB (AMD EPYC, a 
 An owner delays its vote for at most a second, and the last re-check came 500 ms after the conflict. Evidence that took longer was next seen by the listing at the end of the run.
 That probably explains the 30 to 39 s of [the runs with faults](checked-runs-at-scale.md), which lasted 30 and 40 s. Re-checks now follow after 1.5 s and at doubling delays, so a longer time is at most twice too high.
 A rehearsal then showed 35 s for the signers of the spray, whose first shard had got only holds. The sprayed key is now re-checked too, and another shard's answer counts, plus the clock skew.
+
+## Rehearsals on four shared CPUs
+
+They test the procedure, not the speed. None had a violation or an unresolved request.
+
+| Set-up | Found |
+|---|---|
+| 12 verifiers and 4 shards in eight network namespaces; a spray, a roll, and a site cut off, and later killed and restarted | The gap above |
+| 30 verifiers, and 4 shards of 15,000 connections each | A shard has about 450 MiB. |
+| 12 verifiers and 400 shards | The merge takes 0.6 s. Half of the shards opened no connection in advance, because their first lookup timed out among the others' handshakes. They now retry. |
+| 600 verifiers | They were not ready after two minutes: starved of CPU, they took it for a pause and recovered again. No load was sent. |

@@ -26,6 +26,8 @@ const (
 	controlTimeout      = 3 * time.Second
 	registrationTimeout = 10 * time.Minute
 	pollInterval        = 200 * time.Millisecond
+	// connectMargin covers the wait for the last dials, and startMargin.
+	connectMargin = 4 * time.Second
 	// At most maxConnectingClients open connections at once, and connectingClientsPerThread for each thread.
 	maxConnectingClients, connectingClientsPerThread = 8, 2
 )
@@ -149,9 +151,7 @@ func (r *Run) connectClients(ctx context.Context, authority *ca.CA) error {
 	dials := make([]router.Dials, len(r.clients))
 	for index, c := range r.clients {
 		connectors.Go(func() (err error) {
-			ctx, cancel := context.WithTimeout(ctx, r.config.Timeout)
-			defer cancel()
-			dials[index], err = router.GetClientInternals(c).Router.StartConnecting(ctx)
+			dials[index], err = r.startConnecting(ctx, c)
 			return err
 		})
 	}
@@ -160,4 +160,21 @@ func (r *Run) connectClients(ctx context.Context, authority *ca.CA) error {
 	}
 	// All clients wait together for the verifiers that are slow or down.
 	return slices.Concat(dials...).Wait(ctx)
+}
+
+// startConnecting retries, because the handshakes of other shards can make a lookup time out. It
+// never delays a fixed start: the warm-up opens the remaining connections.
+func (r *Run) startConnecting(ctx context.Context, c *client.Client) (router.Dials, error) {
+	timeout := r.config.Timeout
+	if start := r.config.StartAt; !start.IsZero() {
+		timeout = min(timeout, time.Until(start)-r.config.WarmUp-connectMargin)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for {
+		dials, err := router.GetClientInternals(c).Router.StartConnecting(ctx)
+		if err == nil || SleepUntil(ctx, time.Now().Add(pollInterval)) != nil {
+			return dials, err
+		}
+	}
 }
