@@ -66,7 +66,7 @@ func combineSets(members bitset.Set, first, second *StatementSet) StatementSet {
 type Record struct {
 	Sets []StatementSet
 	// A digest has a mark in at most one of Marks and VoidMarks, according to IsVoid.
-	// VoidMarks are one owner's findings, which no other owner copies.
+	// VoidMarks are one owner's findings, which only a refill copies.
 	Marks, VoidMarks []Mark
 	// SignerSets has the result of ListSignerSets for each mark with more than one.
 	SignerSets map[certificate.Digest][]bitset.Set

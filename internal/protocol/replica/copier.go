@@ -211,19 +211,19 @@ func (r *Replica) handleFetchReply(slot int, m *wire.FetchReply) {
 				r.joinCopiedRecord(stored.Key, own, &copied)
 			} else {
 				openCount++
-				r.joinCopiedRecordLater(stored, finishJoin)
+				r.joinLater(stored, (*Replica).joinCopiedRecord, finishJoin)
 			}
 		}
 	}
 	finishJoin()
 }
 
-// joinCopiedRecordLater never calls done if the loader's queue is full. A fetch then times out.
-func (r *Replica) joinCopiedRecordLater(stored wire.StoredRecord, done func()) (isQueued bool) {
+// joinLater never calls done if the loader's queue is full. A fetch then times out.
+func (r *Replica) joinLater(stored wire.StoredRecord, join func(r *Replica, key storage.Key, own, copied *record.Stored), done func()) (isQueued bool) {
 	copied := new(record.Stored)
 	r.host.Decode(stored.Key, bytes.Clone(stored.Value), copied)
 	return r.LoadStoredLater(stored.Key, func(own *record.Stored) {
-		r.joinCopiedRecord(stored.Key, own, copied)
+		join(r, stored.Key, own, copied)
 		done()
 	})
 }

@@ -134,17 +134,33 @@ func (i *importer) joinOwnKeys() (isDone bool) {
 		}
 		r.host.Decode(next.Key, next.Value, &copied)
 		if own := r.FindCachedStored(next.Key); own != nil && r.host.Err() == nil {
-			r.joinCopiedRecord(next.Key, own, &copied)
+			r.joinImportedRecord(next.Key, own, &copied)
 			return true
 		}
 		isDone = false
-		isQueued := r.joinCopiedRecordLater(wire.StoredRecord{Key: next.Key, Value: next.Value}, func() { i.openJoinCount-- })
+		isQueued := r.joinLater(wire.StoredRecord{Key: next.Key, Value: next.Value}, (*Replica).joinImportedRecord, func() { i.openJoinCount-- })
 		if isQueued {
 			i.openJoinCount++
 		}
 		return isQueued
 	})
 	return isDone && r.host.Err() == nil
+}
+
+// joinImportedRecord is joinCopiedRecord that also takes the void marks. They stand for marks that the source has joined, and whose
+// other copies this node will not read. Without them, an earlier version in the export would also revive its mark.
+func (r *Replica) joinImportedRecord(key storage.Key, own, imported *record.Stored) {
+	r.joinCopiedRecord(key, own, imported)
+	epoch, source := r.host.FindEpoch(key), &imported.Record
+	if len(source.VoidMarks) == 0 || epoch.IsPruned(key.Round) {
+		return
+	}
+	stored := r.auditor.Authenticate(key, r.loadStored(key))
+	isChanged := stored.JoinVoidMarks(source)
+	for _, void := range source.VoidMarks {
+		isChanged = stored.VoidMark(void.Digest, source.ListSignerSets(&void)) || isChanged
+	}
+	r.saveRecord(epoch, key, stored, isChanged)
 }
 
 // writeBatch includes the progress. If a crash could separate the two, the next start would replace records by earlier versions.

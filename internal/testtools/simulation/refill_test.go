@@ -224,6 +224,22 @@ func TestFetchFromARevertedSourceCoversNoExport(t *testing.T) {
 	})
 }
 
+// The refilled owner cannot prove the mark void again, as in a restored epoch.
+func TestImportRevivesNoVoidMark(t *testing.T) {
+	runImportScenario(t, 5, func(s *scenario) {
+		s.isolateNodes(s.nodes[3:]...)
+		s.requireReason(s.nodes[0].getProcess().submit(certificateX), certificate.ReasonQuorumMet)
+		s.endorseAt(certificateY, s.nodes[3:]...)
+		s.requireMarkEverywhere(certificateY, false)
+		s.dropPackets(hasType[*wire.Read])
+		s.startRefill(s.nodes[0], s.nodes[4])
+		s.waitForRecovery(s.nodes[0])
+		if stored := s.checker.loadDurableRecord(s.nodes[0].current, scenarioKey); stored.FindVoidMark(certificateY.digest) == nil {
+			reportViolation("possiblyAcceptedDigests", "%s has imported %+v, expected a void mark for %s", s.nodes[0].id, stored.Marks, certificateY)
+		}
+	})
+}
+
 func TestSalvagedOwnerCoversNoExport(t *testing.T) {
 	runImportScenario(t, 6, func(s *scenario) {
 		s.decideAll(certificateX)

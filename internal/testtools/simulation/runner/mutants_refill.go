@@ -17,6 +17,7 @@ func init() {
 		mutant{"refill: a scan without its horizon", []edit{{source, "!r.hasServed(slot, m.Horizon)", "false"}}},
 		mutant{"refill: a horizon without relocations", []edit{{exporter, "horizon.Position = max(horizon.Position, e.host.Store.GetRelocationEnd())", ""}}},
 		mutant{"refill: only the source is copied", []edit{{refill, "scan.From, scan.Reader = s.export.Copied[slot], uint8(s.slot)", "scan.From = wire.Cursor{Boot: 1}\ns.cursors.copied[slot] = scan.To\nscan.Limit = 0"}}},
+		mutant{"refill: an import drops void marks", []edit{{importer, "len(source.VoidMarks) == 0 ||", "true ||"}}},
 		mutant{"refill: one reply covers an export", []edit{{copier, "s.covered = s.covered.intersect(header.Covered)", ""}}},
 		mutant{"refill: coverage outlasts a salvage", []edit{{"protocol/replica/replica.go", "r.forgetCoverage()", ""}}},
 		mutant{"refill: an inherited cursor counts as the sender's", []edit{{source, "int(m.Reader)", "slot"}}},
