@@ -514,6 +514,7 @@ Decisions:
 - [Signatures without IFMA: fewer lanes, double precision, one inversion](decisions/signature-fma.md)
 - [Key tables before the first signature](decisions/key-tables.md)
 - [The client checks the signatures, and owners store them unverified](decisions/client-prechecks.md)
+- [Key tables of 1.5 KiB](decisions/compact-key-tables.md)
 - [Signature review](decisions/signature-review.md)
 - [Signatures in a server: new keys and cold caches](decisions/signature-server-cost.md)
 - [Signature verification: comb tables on eight lanes](decisions/signature-verification.md)

@@ -66,8 +66,12 @@ Owners that it has not reached replace their forged records when they copy it. T
 **P9.** One of the W deciding votes is honest. Its owner has checked the members and the threshold, and either it or the client itself has checked the signatures. Signed bytes contain the mesh's name, which the client learns from any verifier.
 A liar could name another mesh with the same signers, so the request carries the name that the client used, and an owner with another name checks as usual.
 
-**Disk space.** An owner checks a random 1 in 64 of the requests that it could skip, and all requests of an identity that has sent an invalid signature as prechecked, until it restarts.
-An identity thus stores 64 forged records per owner and start on average, and over 1,500 with a probability below 10^-10. A sampled certificate is still stored as unverified, so that all owners have one fingerprint.
+**Disk space.** An owner checks a random 1 in 64 of the requests that it could skip, and for 24 hours all requests of an identity that has sent an invalid signature as prechecked. It stores that list, which a restart
+once cleared. An identity thus stores 64 forged records per owner and day on average, and over 1,500 with a probability below 10^-10. A sampled certificate is still stored as unverified, so that all owners have one fingerprint.
+The time is finite because an unverified orphan whose epoch ID goes to another epoch counts as forged, and names an honest client.
+
+**Early votes.** A recovering owner votes at once only above each epoch's highest stored round. A review found that one forgery at round 2^64 - 1 ended that for the epoch, so that two further failures held its new keys.
+An owner now also samples any round that is more than 64 per stripe above one that it has checked. The effect remains for that many rounds: removing it needs the highest *authentic* round, and the index has no predecessor search.
 
 ## Tests
 
@@ -75,10 +79,10 @@ The simulator has a kind of schedule with prechecking clients and forgers, whose
 majority endorse a forgery. 19 mutants each remove one rule above, and each is detected. Three were not at first: their scenarios showed only a lack of progress or a panic, so two scenarios and one mutant were rewritten.
 With prechecks forced on, the client's, the gateway's, the verdicts' and the operations' tests and two `chaos` runs of 108,000 requests passed. `chaos` has no forger.
 
-## Results
+## First results: the gain was small
 
 `bench/cmd/prechecks`: one group of six, the default mix on 2,200 signers so that the owners have all key tables, three alternating rounds of 3 or 4 s. CPU is in µs per certificate, for all verifiers plus the load generator with its clients.
-"Tables" is a client with the node's assembly and key tables (`bench/rejected/precheck-with-key-tables.patch`).
+"Tables" is a client with the node's assembly and key tables (a patch at the time).
 
 **An EPYC without IFMA, two CPUs per node, 200 clients, 3,000/s.** Two meshes ran at once; these are the first one's figures. The host withheld 110 to 218 CPU seconds in each round of about 33 s, so the latencies say little.
 
@@ -112,21 +116,78 @@ With prechecks forced on, the client's, the gateway's, the verdicts' and the ope
 
 One check of nine signatures there takes 161 µs and 44 KB of garbage with curve25519-voi. The assembly takes 68 µs without tables and 19 with them, or 177 and 43 without AVX-512. So six owners with tables cost about as much as one client without.
 
+Prechecks stayed off by default after these runs.
+
+## The cause
+
+A profile at overload showed that only 22% of the votes were unchecked. The client checked every offered certificate with curve25519-voi, which took 68% of its CPU, and left a certificate to the owners
+whenever four checks per thread were open. The prototype's clients had not been short of CPU. Re-verification by anti-entropy, the first suspect, was under 0.1% of an owner's profile, and the generator signs before its timed part.
+
+The fix is the node's verifier in the client, with one cache per process. The public packages therefore now link the signature assembly. P9 already relied on that code, in the owners.
+
+## Choosing the default
+
+An EPYC (Zen 3) without IFMA, two vCPUs per node, 16 clients in one process, the default mix on 20,000 signers, three alternating rounds of 4 s. The host withheld under 6% of a round's CPU time.
+CPU is that of the verifiers plus the generator. The clients share one cache, so they warm up 16 times faster than separate processes would, and their tables stay in the CPU's caches.
+
+| 3,000/s, tables of 4.5 KiB | p99 ms | CPU |
+|---|---|---|
+| The owners check | 3.2, 2.9, 4.1 | 1,077 + 359; 1,001 + 348; 1,008 + 365 |
+| **The client checks if it has the tables** | 2.9, 3.1, 4.2 | 839 + 459; 835 + 478; 833 + 482 |
+| The same on the goroutine that calls `Submit` | 3.6, 3.5, 4.5 | 830 + 424; 847 + 440; 862 + 452 |
+| The same, and a call may wait for a busy worker | 3.6, 3.0, 3.5 | 854 + 482; 848 + 451; 855 + 486 |
+| The client checks everything, and builds tables first | 3.6, 8.3, 3.7 | 800 + 519; 820 + 541; 810 + 508 |
+| The client checks everything, with no tables | 4.5, 4.9, 4.3 | 803 + 570; 773 + 553; 769 + 572 |
+
+| 3,000/s, [tables of 1.5 KiB](compact-key-tables.md), another sandbox | p99 ms | CPU |
+|---|---|---|
+| The owners check | 4.1, 4.5, 3.6 | 1,154 + 405; 1,139 + 408; 1,086 + 353 |
+| **The client checks if it has the tables** | 3.0, 3.4, 2.8 | 869 + 513; 873 + 528; 808 + 468 |
+| The client checks while the owners vote | 3.2, 3.5, 2.6 | 978 + 518; 964 + 538; 930 + 493 |
+| Each signature at three owners | 3.9, 3.5, 3.3 | 997 + 384; 1,012 + 389; 975 + 350 |
+| Two nodes killed for 1 s: the owners check | 4.7, 4.6, 4.8 | 1,013 + 378; 982 + 377; 942 + 357 |
+| The client checks | 3.9, 3.7, 3.1 | 804 + 502; 780 + 486; 765 + 456 |
+| 15,000 forgeries a second: the owners check | 15.5, 15.3, 13.3 | 2,431 + 422; 2,421 + 410; 2,392 + 387 |
+| The client checks, and the forger lies | 14.1, 13.8, 13.6 | 2,469 + 560; 2,417 + 539; 2,401 + 503 |
+
+No forgery was endorsed by a majority. The spray preceded the holds for forgeries in [overload-control.md](overload-control.md).
+
+| Overload, tables of 4.5 KiB | Offered | Verdicts in the last second |
+|---|--:|---|
+| The owners check | 45,000 | 21,800; 22,600; 23,400 |
+| The client checks if it has the tables | 100,000 | 37,900; 44,600; 48,600 |
+| The client checks everything | 100,000 | 47,000; 54,300; 46,700 |
+
+`bench/cmd/interfaces` on four shared CPUs of a loaded Zen 5 machine, 7 signatures, 128 open calls, three alternating rounds. Cells have thousands of verdicts a second.
+
+| | The owners check | The client checks |
+|---|---|---|
+| Go client, IFMA | 10.5, 11.5, 15.2 | 15.5, 17.4, 18.9 |
+| Go client, AVX2 | 7.7, 8.8, 8.8 | 13.5, 13.6, 16.7 |
+| Gateway, gRPC stream, IFMA | 9.6, 9.9, 10.8 | 11.7, 15.6, 15.6 |
+| Gateway, gRPC stream, AVX2 | 6.9, 7.5, 7.8 | 12.0, 12.5, 14.4 |
+
+The gateway's own CPU rose from about 62 µs per call to 73 with IFMA, and to 100 without.
+
 ## Decision
 
-**Owners check by default, and `Config.Precheck` turns the other design on.** At the target's 3,000 a second it saves the verifiers 15 to 20% with IFMA and 23 to 37% without, but the client pays as much or more, and p99 was
-higher in each pair on the quieter machine. A listing or an export then checks each record at every owner that it scans, which returns much of the saving if all history is exported. Under a spray it gained nothing.
-It is the better design for a group whose verifiers are near their CPU limit: at 12,000 a second on one CPU each, its p99 was 2 to 13 times lower.
+**A client checks a certificate if at most four of its signers lack a table.** Otherwise the owners check it, and the client builds the tables meanwhile. That is no slower than a check by the owners on any CPU, so it needs no signal of load.
+`Submit` checks on a worker, because a check on the caller's goroutine delayed the caller's next calls. Allowing four missing tables raised the unchecked votes of a 7 s run from 81 to 84%, on different machines.
 
-- **The prototype's doubled saturation was not reproduced.** At three times the capacity, two rounds gained nothing and one gained 54%. The cause was not found. A client checks a certificate before it has room in its window, and leaves checks to the owners when it is behind; either may matter.
-- **Tables in the client gave the lowest total** without IFMA, but the generator's clients share one cache, and the public packages link no assembly. A gateway could use it, since it is not a public package. That is not built.
-- **Not measured:** saturation, a spray and a failure with IFMA; 20,000 signers; a gateway.
+| Rejected | Why |
+|---|---|
+| Checking everything (`bench/rejected/precheck-every-certificate.patch`) | p99 was higher, for 3% less verifier CPU. |
+| Checking while the owners vote (`precheck-while-voting.patch`) | No lower p99. The mix has invalid certificates, so owners caught honest clients as forgers, and checked all their requests. |
+| Dividing the signatures among owners (`divide-signatures.patch`) | Three liars and one honest owner would accept a forgery, against P9. It also saved only half as much. |
+| Prechecks only while owners report load | Not built: at 3,000 a second it is the first row. |
+| A tombstone for a forged record | Erasing one lets an owner copy it again without end, and a tombstone is a further state. Leaving the record in place needs neither. |
+| Keeping the valid statements of a forged record | It needs a state per signature, and protects nothing. |
+| Storing a sample as verified | About 9% of all records would differ between owners, and be copied and written twice. |
+| Authenticating every record for retention's ages | The index could then date no epoch. |
 
-Rejected in the design:
+## What it costs
 
-- **A tombstone for a forged record.** Erasing one lets an owner copy it again without end, and a tombstone is a further state. Leaving the record in place needs neither.
-- **Keeping the valid statements of a forged record.** It needs a state per signature, and protects nothing.
-- **Storing a sample as verified.** About 9% of all records would differ between owners, and be copied and written twice.
-- **Authenticating every record for retention's ages.** The index could then date no epoch.
-
-An unverified orphan whose epoch ID goes to another epoch counts as forged, so the node then names an honest client as a forger. That costs only its checks and an alert.
+- **Listings and exports check each unverified record at every owner,** so exporting all history returns most of the saved CPU time, although as paced background work. They now check 12 records per batch. With six owners on four CPUs, `acceptances` of
+  36,000 records took 4.7 s instead of 3.9 with IFMA, and 7.2 s instead of 3.0 without; one run each. Dividing those checks among the owners was not built: the command would need a second pass for each mark whose owner has failed or lags.
+- **A re-check with other signers** is checked by the owners, together with the stored signatures that it lacks.
+- **A client checks a call before it has room to send it,** so at overload it also checks calls that time out.
