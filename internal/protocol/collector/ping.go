@@ -3,6 +3,7 @@ package collector
 import (
 	"time"
 
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector/linkpool"
 )
 
@@ -13,13 +14,15 @@ type pingSchedule struct {
 	earliestLate time.Time
 	// next is zero while no ping is planned.
 	next time.Time
+	// silent are the owners that a voter has reported as silent. A false report causes only pings.
+	silent quorum.Slots
 }
 
 // hasSpareOwner reports whether a would get a majority although one more vote were delayed.
 func (a *attempt) hasSpareOwner(pool *linkpool.Pool) bool {
 	count := a.voted.Count()
-	for _, link := range &a.awaited {
-		if link != nil && !pool.IsLate(link) {
+	for slot, link := range &a.awaited {
+		if link != nil && !pool.IsLate(link) && !a.pings.silent.Has(slot) {
 			count++
 		}
 	}
@@ -34,11 +37,11 @@ func (a *attempt) sendDuePings(pool *linkpool.Pool, now time.Time) {
 	if a.optional.declined != 0 || hasSpare && a.pings.earliestLate.IsZero() {
 		return
 	}
-	for _, link := range &a.awaited {
+	for slot, link := range &a.awaited {
 		if link == nil {
 			continue
 		}
-		isEarly := !hasSpare && !pool.IsLate(link)
+		isEarly := !hasSpare && !pool.IsLate(link) && !a.pings.silent.Has(slot)
 		due := link.GetPingTime(isEarly, a.pings.earliestLate)
 		if !due.IsZero() && !due.After(now) {
 			pool.SendPing(link)

@@ -163,3 +163,18 @@ func TestSilentOwnerIsAskedWhenAMajorityNeedsIt(t *testing.T) {
 	h.endorse(h.takeRequests()[:1], clientwire.LoadNormal)
 	h.requireReason(call, certificate.ReasonQuorumMet)
 }
+
+func TestFirstCallAfterACutLearnsOfItFromANearVote(t *testing.T) {
+	h := newThreeSiteHarness(t)
+	start, expected := h.clock.Now(), []time.Duration{remoteRoundTrip / 2}
+	h.startCall(false, time.Minute)
+	near := h.takeRequests()[0]
+	vote := h.buildEndorsement(near)
+	vote.SilentPeers = 1<<4 | 1<<5
+	h.reply(near, vote)
+	h.advanceTime(linkpool.LateVoteMargin - 1)
+	require.Equal(t, "the number of pings before half a round trip", len(h.pings), 0)
+	h.advanceTime(1)
+	offsets := h.takePingOffsets(start)
+	require.Equal(t, "the pings of owners 2 to 5", [][]time.Duration{offsets[2], offsets[3], offsets[4], offsets[5]}, [][]time.Duration{expected, expected, nil, nil})
+}

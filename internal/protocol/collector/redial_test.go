@@ -129,3 +129,15 @@ func TestRefusalOutranksTheHoldOfAMinority(t *testing.T) {
 	}
 	require.ErrorContains(t, call.err, "refused the connection: its limit is reached")
 }
+
+func TestOwnerThatRefusesConnectionsIsDialedAgainSoon(t *testing.T) {
+	h := connectHarness(t, 6)
+	for range 20 {
+		h.startCall(false, time.Minute)
+		requests := h.takeRequests()
+		require.Equal(t, "the number of requests", len(requests), 6)
+		h.HandleClose(requests[5].link, syscall.ECONNREFUSED)
+		h.endorse(requests[:5], clientwire.LoadNormal)
+		h.advanceTime(600 * time.Millisecond)
+	}
+}

@@ -1,6 +1,8 @@
 package linkpool
 
 import (
+	"errors"
+	"syscall"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -34,7 +36,11 @@ type owner struct {
 }
 
 func (o *owner) delayRedial(p *Pool, cause error) {
-	o.redialAt, o.lastError = p.clock.Now().Add(timing.DrawBackoff(p.random, 2*timing.FirstRetryDelay, o.failureCount)), cause
+	doublingCount := o.failureCount
+	if errors.Is(cause, syscall.ECONNREFUSED) { // The machine runs, so its node may return at any moment, and a dial costs it almost nothing.
+		doublingCount = min(doublingCount, 1)
+	}
+	o.redialAt, o.lastError = p.clock.Now().Add(timing.DrawBackoff(p.random, 2*timing.FirstRetryDelay, doublingCount)), cause
 	o.failureCount++
 }
 
