@@ -14,6 +14,7 @@ Decisions:
 - [The time and client of a mark](decisions/mark-audit-fields.md)
 - [Recovery, copying and witnesses](decisions/recovery.md)
 - [Voting before the copy ends](decisions/early-votes.md)
+- [Splitting `registrylog.Log`](decisions/registrylog-split.md)
 - [Refilling from one peer's log](decisions/refill.md)
 - [Detecting wrong disks and rollbacks](decisions/rollback-detection.md)
 - [Stray copies and backups that a restore abandoned](decisions/stray-copies.md)

@@ -58,13 +58,13 @@ func changeDurably[Response any](ctx context.Context, s *server, change func(*pr
 
 func (s *server) InstallAddressBook(ctx context.Context, request *qcmeshv1.InstallAddressBookRequest) (*qcmeshv1.InstallAddressBookResponse, error) {
 	return changeDurably[qcmeshv1.InstallAddressBookResponse](ctx, s, func(v *protocol.Verifier) error {
-		return v.Log.InstallAddressBook(request.SignedAddressBook)
+		return v.Log.Members.InstallAddressBook(request.SignedAddressBook)
 	})
 }
 
 func (s *server) GetAddressBook(ctx context.Context, request *qcmeshv1.GetAddressBookRequest) (*qcmeshv1.GetAddressBookResponse, error) {
 	response, err := callWorkingLoop(ctx, s, func(v *protocol.Verifier, done func(*qcmeshv1.GetAddressBookResponse, error)) {
-		done(&qcmeshv1.GetAddressBookResponse{SignedAddressBook: v.Log.GetSignedAddressBook().Signed}, nil)
+		done(&qcmeshv1.GetAddressBookResponse{SignedAddressBook: v.Log.Members.GetSignedAddressBook().Signed}, nil)
 	})
 	if hash := sha256.Sum256(response.GetSignedAddressBook()); err == nil && bytes.Equal(hash[:], request.GetKnownHash()) {
 		response.SignedAddressBook = nil

@@ -53,7 +53,7 @@ func (s *server) ListEvidence(ctx context.Context, request *qcmeshv1.ListEvidenc
 	}
 	offset := int(parsed)
 	page, err := callLoop(ctx, s, func(v *protocol.Verifier, done func(evidencePage, error)) {
-		v.Log.SyncEvidence(func(err error) {
+		v.Log.Syncer.SyncEvidence(func(err error) {
 			if err != nil {
 				done(evidencePage{}, err)
 			} else if page := buildEvidencePage(v, offset, request.LoggedOnly); page.hasUnlogged {
@@ -99,7 +99,7 @@ func buildEvidencePage(v *protocol.Verifier, offset int, isLoggedOnly bool) evid
 		add(proof.Evidence, proof.Stored)
 	}
 	if len(remaining) <= evidencePageSize && !isLoggedOnly {
-		for _, proof := range v.Log.ListVerifiedProofs(math.MaxInt) {
+		for _, proof := range v.Log.Proofs.ListVerifiedProofs(math.MaxInt) {
 			add(proof, false)
 			page.hasUnlogged = true
 		}

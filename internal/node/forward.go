@@ -36,8 +36,8 @@ func (s *server) newForwarder() *forwarder {
 func (v *verification) Redirect(group topology.GroupID, arrival time.Time) {
 	s, f := v.server, v.server.forwarder
 	log := s.loop.GetVerifier().Log
-	if book := log.GetAddressBook(); book != f.addressBook || log.CountPeerRevocations() != f.peerRevocationCount {
-		f.addressBook, f.peerRevocationCount = book, log.CountPeerRevocations()
+	if book := log.Members.GetAddressBook(); book != f.addressBook || log.Members.CountPeerRevocations() != f.peerRevocationCount {
+		f.addressBook, f.peerRevocationCount = book, log.Members.CountPeerRevocations()
 		f.directory.SetNodes(book.Version, voter.ListKnownNodes(log, book.ListMembers()))
 	}
 	account := s.policy.GetAccount(v.Client)

@@ -162,7 +162,7 @@ func (s *server) readUnsavedEntries(ctx context.Context) (*logPage, error) {
 			}
 		}
 		page := &logPage{start: state.CheckpointAt(size), updates: state.ListUpdates(), restoreID: state.GetHighestRestoreID()}
-		v.Log.ReadEntries(size, logPageBytes, func(entries [][]byte, err error) {
+		v.Log.Entries.ReadEntries(size, logPageBytes, func(entries [][]byte, err error) {
 			page.entries = entries
 			done(page, err)
 		})

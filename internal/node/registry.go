@@ -12,12 +12,12 @@ import (
 )
 
 func (s *server) ReadRegistryLog(ctx context.Context, request *qcmeshv1.ReadRegistryLogRequest) (*qcmeshv1.ReadRegistryLogResponse, error) {
-	return s.readLogPage(ctx, request.StartIndex, request.Local, (*registrylog.Log).Sync)
+	return s.readLogPage(ctx, request.StartIndex, request.Local, (*registrylog.Syncer).Sync)
 }
 
 // ExportRegistry fails during a restore of the registry group, because a log without that restore's entry looks like a fork.
 func (s *server) ExportRegistry(ctx context.Context, request *qcmeshv1.ExportRegistryRequest) (*qcmeshv1.ExportRegistryResponse, error) {
-	page, err := s.readLogPage(ctx, request.StartIndex, request.Local, (*registrylog.Log).SyncEvidence)
+	page, err := s.readLogPage(ctx, request.StartIndex, request.Local, (*registrylog.Syncer).SyncEvidence)
 	if err != nil {
 		return nil, err
 	}
@@ -29,18 +29,18 @@ func (s *server) ExportRegistry(ctx context.Context, request *qcmeshv1.ExportReg
 }
 
 // readLogPage returns the entries from startIndex on, once syncLog has succeeded, or at once if isLocal.
-func (s *server) readLogPage(ctx context.Context, startIndex uint64, isLocal bool, syncLog func(*registrylog.Log, func(error))) (*qcmeshv1.ReadRegistryLogResponse, error) {
+func (s *server) readLogPage(ctx context.Context, startIndex uint64, isLocal bool, syncLog func(*registrylog.Syncer, func(error))) (*qcmeshv1.ReadRegistryLogResponse, error) {
 	if isLocal {
-		syncLog = func(_ *registrylog.Log, done func(error)) { done(nil) }
+		syncLog = func(_ *registrylog.Syncer, done func(error)) { done(nil) }
 	}
 	return callLoop(ctx, s, func(v *protocol.Verifier, done func(*qcmeshv1.ReadRegistryLogResponse, error)) {
-		syncLog(v.Log, func(err error) {
+		syncLog(v.Log.Syncer, func(err error) {
 			if err != nil {
 				done(nil, err)
 				return
 			}
 			checkpoint, isUnchecked := convertCheckpoint(v.Registry.Checkpoint()), v.Log.IsUnchecked()
-			v.Log.ReadEntries(startIndex, logPageBytes, func(entries [][]byte, err error) {
+			v.Log.Entries.ReadEntries(startIndex, logPageBytes, func(entries [][]byte, err error) {
 				done(&qcmeshv1.ReadRegistryLogResponse{Entries: entries, Checkpoint: checkpoint, LogUnchecked: isUnchecked}, err)
 			})
 		})
@@ -53,7 +53,7 @@ func (s *server) ReadRegistrySnapshot(ctx context.Context, request *qcmeshv1.Rea
 		store  host.Store
 	}
 	snapshot, err := callLoop(ctx, s, func(v *protocol.Verifier, done func(source, error)) {
-		done(source{v.Log.GetSnapshotHeader(), v.Store}, nil)
+		done(source{v.Log.Entries.GetSnapshotHeader(), v.Store}, nil)
 	})
 	if err != nil {
 		return nil, err

@@ -52,9 +52,9 @@ func (c callerClaim) holdsAuthorityKey(v *protocol.Verifier) bool {
 	if err != nil || c.caller.Role != credentials.RoleAdministrator {
 		return false
 	}
-	book := v.Log.GetUnadoptedRotation()
+	book := v.Log.Members.GetUnadoptedRotation()
 	if book == nil {
-		book = v.Log.GetSignedAddressBook().Signed
+		book = v.Log.Members.GetSignedAddressBook().Signed
 	}
 	var holder authority.KeyHolder
 	_, err = v.Genesis.Anchor.OpenCurrent(authority.GetChain(book), signed, &holder)
@@ -67,7 +67,7 @@ func waitForCurrentLog(ctx context.Context, v *protocol.Verifier, done func(erro
 	if claim, isRequired := ctx.Value(currentLogKey{}).(callerClaim); !isRequired || v.Replica.IsServing() || claim.holdsAuthorityKey(v) {
 		done(nil)
 	} else {
-		v.Log.Sync(done)
+		v.Log.Syncer.Sync(done)
 	}
 }
 
@@ -98,7 +98,7 @@ func recheckCaller(ctx context.Context, v *protocol.Verifier) error {
 	caller := conn.credential.Identity
 	isRevoked := v.Registry.IsIdentityRevoked(caller.Name)
 	if node, err := topology.ParseNodeID(caller.Name); err == nil {
-		isRevoked = caller.KeyGeneration < v.Log.GetKeys(node).MinGeneration
+		isRevoked = caller.KeyGeneration < v.Log.Members.GetKeys(node).MinGeneration
 	}
 	if isRevoked {
 		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("identity %q is revoked", caller.Name))

@@ -18,7 +18,7 @@ func (s *server) listRevocations(ctx context.Context, pageToken string) (*qcmesh
 		return nil, err
 	}
 	return callLoop(ctx, s, func(v *protocol.Verifier, done func(*qcmeshv1.ListEvidenceResponse, error)) {
-		v.Log.SyncEvidence(func(err error) {
+		v.Log.Syncer.SyncEvidence(func(err error) {
 			if err != nil {
 				done(nil, err)
 				return

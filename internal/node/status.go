@@ -93,7 +93,7 @@ func describeVerifier(v *protocol.Verifier) *qcmeshv1.GetStatusResponse {
 	} else if err != nil {
 		recovery.WaitingFor, recovery.NeedsRestore, recovery.NeedsResume = "a working disk: "+err.Error(), false, false
 	}
-	pendingCount, storedCount := v.Log.CountProofs()
+	pendingCount, storedCount := v.Log.Proofs.CountProofs()
 	return &qcmeshv1.GetStatusResponse{
 		NodeId:               v.ID.String(),
 		Ready:                v.Replica.IsServing(),
@@ -112,7 +112,7 @@ func describeVerifier(v *protocol.Verifier) *qcmeshv1.GetStatusResponse {
 		KnownStale:           recovery.KnownStale,
 		VotesEarly:           recovery.IsVotingEarly,
 		LogUnchecked:         v.Log.IsUnchecked(),
-		MinNextEpochId:       v.Log.GetMinNextEpochID(),
+		MinNextEpochId:       v.Log.Entries.GetMinNextEpochID(),
 		SplitView:            v.Log.GetSplitView() != nil,
 		PendingEvidenceCount: uint32(pendingCount),
 		HasPendingTransfer:   v.Coordinator.HasPendingTransfer(),
@@ -120,13 +120,13 @@ func describeVerifier(v *protocol.Verifier) *qcmeshv1.GetStatusResponse {
 		AwaitedGroups:        listAwaitedGroups(v),
 		Observations:         listObservations(v),
 		KeyRevocations:       listKeyRevocations(v),
-		AddressBookVersion:   v.Log.GetAddressBook().Version,
+		AddressBookVersion:   v.Log.Members.GetAddressBook().Version,
 		RestoreId:            max(recovery.RestoreID, v.Registry.GetRestoreID(v.Group)),
 	}
 }
 
 func listAwaitedGroups(v *protocol.Verifier) (groups []uint32) {
-	for _, group := range v.Log.ListAwaitedGroups() {
+	for _, group := range v.Log.Barriers.ListAwaitedGroups() {
 		groups = append(groups, uint32(group))
 	}
 	return groups
@@ -134,8 +134,8 @@ func listAwaitedGroups(v *protocol.Verifier) (groups []uint32) {
 
 func listKeyRevocations(v *protocol.Verifier) []*qcmeshv1.KeyRevocation {
 	var revocations []*qcmeshv1.KeyRevocation
-	for node := range v.Log.GetAddressBook().All() {
-		if keys := v.Log.GetKeys(node); keys.MinGeneration > 0 {
+	for node := range v.Log.Members.GetAddressBook().All() {
+		if keys := v.Log.Members.GetKeys(node); keys.MinGeneration > 0 {
 			revocations = append(revocations, &qcmeshv1.KeyRevocation{
 				NodeId: node.String(), MinKeyGeneration: uint64(keys.MinGeneration), AwaitsReplacement: keys.AwaitsReplacement,
 			})

@@ -58,7 +58,7 @@ func (s *server) readAllPlacements(ctx context.Context, offset uint32) (*qcmeshv
 	page := topologyPage{response, maxTopologyBytes - proto.Size(response)}
 	reader, err := callLoop(ctx, s, func(v *protocol.Verifier, done func(*registrylog.PlacementReader, error)) {
 		response.EpochCount = v.Registry.CountRegisteredEpochs()
-		done(v.Log.NewPlacementReader(offset), nil)
+		done(v.Log.Entries.NewPlacementReader(offset), nil)
 	})
 	if err != nil {
 		return nil, err

@@ -17,9 +17,9 @@ func (revokedError) Unwrap() error { return host.ErrSuperseded }
 // It sends the address book to a revoked peer, which then stops. A key that is neither revoked nor listed
 // may belong to a replacement that this node has not heard of, so its link only exchanges address books.
 func (v *Verifier) AdmitPeer(from host.Peer, key topology.NodeKey) bool {
-	switch keys := v.Log.GetKeys(from.Node); {
+	switch keys := v.Log.Members.GetKeys(from.Node); {
 	case keys.IsRevoked(key.Generation):
-		v.Log.SendAddressBook(from)
+		v.Log.Members.SendAddressBook(from)
 		return false
 	case keys.IsListed(key):
 		delete(v.unlistedKeys, from)
@@ -32,12 +32,12 @@ func (v *Verifier) AdmitPeer(from host.Peer, key topology.NodeKey) bool {
 // isUnlisted checks the key again, because the link's previous message may have been the book that lists it.
 func (v *Verifier) isUnlisted(from host.Peer) bool {
 	key, wasUnlisted := v.unlistedKeys[from]
-	return wasUnlisted && !v.Log.GetKeys(from.Node).IsListed(key)
+	return wasUnlisted && !v.Log.Members.GetKeys(from.Node).IsListed(key)
 }
 
 // stopIfRevoked fails the verifier once it knows that its own key is revoked, or that the book lists another of its generation.
 func (v *Verifier) stopIfRevoked() {
-	keys := v.Log.GetKeys(v.ID)
+	keys := v.Log.Members.GetKeys(v.ID)
 	if v.key.Generation == keys.MinGeneration && !keys.IsListed(v.key) && v.Err() == nil {
 		v.Fail(revokedError{fmt.Errorf("the address book does not list the key in the directory of %s; start the directory that has the listed key, or run `qcmesh topology replace %[1]s`", v.ID)})
 	}
@@ -55,5 +55,5 @@ func (v *Verifier) stopIfRevoked() {
 	}
 	v.Fail(revokedError{fmt.Errorf("%s has moved to %s with key generation %d, and the key of generation %d in this directory is revoked; "+
 		"start the directory that `qcmesh topology replace` wrote",
-		v.ID, v.Log.GetAddressBook().Find(v.ID).Peer, keys.MinGeneration, v.key.Generation)})
+		v.ID, v.Log.Members.GetAddressBook().Find(v.ID).Peer, keys.MinGeneration, v.key.Generation)})
 }

@@ -43,7 +43,7 @@ type Config struct {
 	Coordinator    coordinator.Config
 	AddressBook    authority.Signed
 	FingerprintKey record.FingerprintKey
-	// UnadoptedAddressBook is an earlier result of Log.GetUnadoptedRotation, which the store may have lost, or nil.
+	// UnadoptedAddressBook is an earlier result of Log.Members.GetUnadoptedRotation, which the store may have lost, or nil.
 	UnadoptedAddressBook authority.Signed
 	// Key is the node's TLS key.
 	Key topology.NodeKey
@@ -166,7 +166,7 @@ func (v *Verifier) decodeMessage(from host.Peer, encoded wire.Encoded) wire.Mess
 }
 
 func (v *Verifier) handleVerifiedMessage(from host.Peer, encoded wire.Encoded) {
-	v.Log.ObserveSender(from.Node)
+	v.Log.Members.ObserveSender(from.Node)
 	message := v.decodeMessage(from, encoded)
 	switch m := message.(type) {
 	case nil:

@@ -8,9 +8,9 @@ func (l *Loop) saveAuthorityGeneration() {
 	if l.verifier.Err() != nil || l.isSavingAddressBook {
 		return
 	}
-	signed, saved, save := l.verifier.Log.GetSignedAddressBook().Signed, &l.initialAddressBook, l.Node.SaveReceivedAddressBook
+	signed, saved, save := l.verifier.Log.Members.GetSignedAddressBook().Signed, &l.initialAddressBook, l.Node.SaveReceivedAddressBook
 	if !hasLongerChain(signed, *saved) {
-		signed, saved, save = l.verifier.Log.GetUnadoptedRotation(), &l.unadoptedAddressBook, l.Node.SaveUnadoptedAddressBook
+		signed, saved, save = l.verifier.Log.Members.GetUnadoptedRotation(), &l.unadoptedAddressBook, l.Node.SaveUnadoptedAddressBook
 		if signed == nil || !hasLongerChain(signed, *saved) {
 			return
 		}

@@ -35,8 +35,8 @@ func (l *Loop) publish() {
 		p.logSize = size
 		p.signalRegistryChange()
 	}
-	book, names := l.verifier.Log.GetAddressBook(), l.verifier.Registry.Revocations()[p.revokedCount:]
-	peerRevocationCount := l.verifier.Log.CountPeerRevocations()
+	book, names := l.verifier.Log.Members.GetAddressBook(), l.verifier.Registry.Revocations()[p.revokedCount:]
+	peerRevocationCount := l.verifier.Log.Members.CountPeerRevocations()
 	if book == p.addressBook.Load() && len(names) == 0 && peerRevocationCount == p.peerRevocationCount {
 		return
 	}
@@ -48,7 +48,7 @@ func (l *Loop) publish() {
 	previous := p.addressBook.Load()
 	isRotated := previous != nil && book.Version > previous.Version && !topology.IsSameGeneration(book.Version, previous.Version)
 	for node := range book.All() {
-		minGeneration := l.verifier.Log.GetKeys(node).MinGeneration
+		minGeneration := l.verifier.Log.Members.GetKeys(node).MinGeneration
 		p.nodeKeys.RevokeBelow(node.String(), minGeneration)
 		if isRotated {
 			p.nodeKeys.ReinstateFrom(node.String(), minGeneration)

@@ -42,7 +42,7 @@ func (c *Coordinator) queueVote(o *operation) {
 		Vote:       certificate.ReceiptVote{Time: h.Now, Owners: make([]certificate.OwnerState, h.Layout.Replicas)},
 	}
 	for slot := range attested.Vote.Owners {
-		attested.Vote.Owners[slot].MinKeyGeneration = uint64(c.log.GetAddressBook().GetKeys(h.Layout.Owner(h.Group, slot)).MinGeneration)
+		attested.Vote.Owners[slot].MinKeyGeneration = uint64(c.log.Members.GetAddressBook().GetKeys(h.Layout.Owner(h.Group, slot)).MinGeneration)
 	}
 	attested.FillFromVote(&o.Certificate, h.Layout, h.ID, &o.vote)
 	binding := attestation.Binding{RequestID: o.AttemptID}

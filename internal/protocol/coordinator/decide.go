@@ -81,10 +81,10 @@ func (c *Coordinator) isAwaitingEvidence(o *operation, pending bitset.Set) bool 
 	}
 	for index := range pending.All() {
 		signer := o.epoch.Members[index].PublicKey
-		if o.conflicts.GetConflicting().Has(index) && !c.log.HasVerifiedProof(signer) {
+		if o.conflicts.GetConflicting().Has(index) && !c.log.Proofs.HasVerifiedProof(signer) {
 			return true
 		}
-		since := c.log.GetPendingSince(signer)
+		since := c.log.Proofs.GetPendingSince(signer)
 		if !c.host.IsDue(since.Add(maxEvidenceWait)) && !c.host.IsDue(o.evidenceDeadline) && !c.host.IsDue(o.deadline) {
 			return true
 		}

@@ -44,7 +44,7 @@ func (c *Coordinator) startAttempt(o *operation) {
 	if o.attempt.id != 0 {
 		delete(c.byRequestID, o.attempt.id)
 	}
-	o.attempt = attempt{version: o.epoch.Version, unlogged: c.log.GetUnlogged(o.epoch)}
+	o.attempt = attempt{version: o.epoch.Version, unlogged: c.log.Proofs.GetUnlogged(o.epoch)}
 	o.attempt.id = c.host.NewRecordRequestID(o.key, o.statements.Digest, uint64(o.statements.Members)<<32|uint64(o.attempt.unlogged), o.attempt.version)
 	c.byRequestID[o.attempt.id] = o
 	c.sendAttempt(o)
@@ -115,10 +115,10 @@ func (c *Coordinator) prefetchAnswered(following []answeredAttempt) {
 }
 
 func (c *Coordinator) addReply(o *operation, slot int, m *wire.MergeReply) {
-	c.log.JoinProofs(c.host.Layout.Owner(c.host.Group, slot), m.Proofs)
+	c.log.Proofs.JoinProofs(c.host.Layout.Owner(c.host.Group, slot), m.Proofs)
 	reported := record.Record{Sets: m.Conflicts}
 	if len(m.Conflicts) > 0 && o.conflicts.Join(&record.Record{Sets: reported.CopyStatements(bitset.Every)}) {
-		c.log.SubmitConflicts(o.epoch, o.Certificate.Round, &o.conflicts)
+		c.log.Proofs.SubmitConflicts(o.epoch, o.Certificate.Round, &o.conflicts)
 	}
 
 	a := &o.attempt

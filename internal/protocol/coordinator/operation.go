@@ -64,7 +64,7 @@ func (c *Coordinator) getFacts(o *operation) verdict.Facts {
 		Round:       o.Certificate.Round,
 		Valid:       o.statements.Members,
 		Conflicting: o.conflicts.GetConflicting(),
-		Unlogged:    c.log.GetUnlogged(o.epoch),
+		Unlogged:    c.log.Proofs.GetUnlogged(o.epoch),
 	}
 }
 

@@ -81,7 +81,7 @@ func (c *Coordinator) startRead(key certificate.Key, isReadOnly bool, done func(
 			recordKey := storage.Key{Space: epoch.ID, Round: key.Round}
 			r := &read{
 				request:    &wire.Read{Dependency: h.DependOn(epoch.Version), ID: h.NewRecordRequestID(recordKey, certificate.Digest{}), Key: recordKey},
-				view:       RecordView{Members: epoch.Members, Group: epoch.Stripes.Locate(key), Unlogged: c.log.GetUnlogged(epoch)},
+				view:       RecordView{Members: epoch.Members, Group: epoch.Stripes.Locate(key), Unlogged: c.log.Proofs.GetUnlogged(epoch)},
 				deadline:   h.Now.Add(RequestTimeout),
 				settleAt:   h.Now.Add(allOwnersTimeout),
 				done:       done,

@@ -16,7 +16,7 @@ func (c *Coordinator) findOutsiders(o *operation) (registered, unknown clientwir
 		signer := o.Certificate.Signatures[position].PublicKey
 		if _, isRegistered := c.host.Registry.FindSignerID(signer); !isRegistered {
 			unknown |= 1 << position
-		} else if !c.log.HasVerifiedProof(signer) {
+		} else if !c.log.Proofs.HasVerifiedProof(signer) {
 			registered |= 1 << position
 		}
 	}

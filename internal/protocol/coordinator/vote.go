@@ -64,7 +64,7 @@ func (c *Coordinator) beginVoting(o *operation) {
 
 // joinProof applies a proof that batch.check has verified.
 func (c *Coordinator) joinProof(o *operation, proof *certificate.Evidence) {
-	c.log.SubmitProof(proof)
+	c.log.Proofs.SubmitProof(proof)
 	if proof.Key != o.Certificate.Key {
 		return
 	}
@@ -205,8 +205,8 @@ func (c *Coordinator) buildOwnMerge(o *operation) *wire.Merge {
 // operation's own key, with which other owners can refuse while the registry group is down.
 func (c *Coordinator) listProofs(o *operation, members bitset.Set) []certificate.Evidence {
 	conflicting := members & o.conflicts.GetConflicting()
-	return append(c.log.ListConflictProofs(o.epoch, o.Certificate.Round, &o.conflicts, conflicting),
-		c.log.ListMemberProofs(o.epoch, members&^conflicting)...)
+	return append(c.log.Proofs.ListConflictProofs(o.epoch, o.Certificate.Round, &o.conflicts, conflicting),
+		c.log.Proofs.ListMemberProofs(o.epoch, members&^conflicting)...)
 }
 
 func (c *Coordinator) buildVote(o *operation, facts *verdict.Facts, decision verdict.Decision, marks []certificate.Digest) {
@@ -214,7 +214,7 @@ func (c *Coordinator) buildVote(o *operation, facts *verdict.Facts, decision ver
 	o.vote = clientwire.Vote{
 		Verdict: decision.Verdict, Reason: decision.Reason, Threshold: o.epoch.Threshold,
 		Vector: *h.Vector, Checkpoint: clientwire.Checkpoint(h.Registry.Checkpoint()),
-		EpochCount: h.Registry.EpochCount(), AddressBookVersion: c.log.GetAddressBook().Version,
+		EpochCount: h.Registry.EpochCount(), AddressBookVersion: c.log.Members.GetAddressBook().Version,
 		Signers: c.coder.Append(o.vote.Signers[:0], (*clientwire.SignerList)(signers)),
 	}
 	if decision.Verdict == certificate.VerdictRefuse {

@@ -167,3 +167,6 @@ func (h *Host) DependOn(size uint64) wire.Dependency {
 
 // FindEpoch returns the committee epoch of a record's key, as State.FindEpochByID does.
 func (h *Host) FindEpoch(key storage.Key) *registry.Epoch { return h.Registry.FindEpochByID(key.Space) }
+
+// IsRestorePending reports whether the group has a restore order whose seals the registry log lacks.
+func (h *Host) IsRestorePending() bool { return *h.RestoreID > h.Registry.GetRestoreID(h.Group) }

@@ -13,7 +13,7 @@ func (r *Recovery) hasAcceptedValue(slot int) bool {
 	if slot != r.host.Slot {
 		return r.run.reservations[slot].HasAcceptedValue
 	}
-	register := r.log.GetAcceptorState()
+	register := r.log.Acceptor.GetState()
 	return register.HasValue()
 }
 
@@ -31,7 +31,7 @@ func (r *Recovery) recordAcceptor(slot int, m *wire.FenceReply) {
 
 // keepsAcceptedValue reports whether this disk's own accepted value outlasts the recovery.
 func (r *Recovery) keepsAcceptedValue() bool {
-	own := r.log.GetAcceptorState()
+	own := r.log.Acceptor.GetState()
 	isConfirmed := slices.ContainsFunc(r.run.acceptors, func(other wire.AcceptorState) bool {
 		return other.Index == own.Index && other.Accepted == own.Accepted && bytes.Equal(other.Value, own.Value)
 	})
@@ -56,7 +56,7 @@ func (r *Recovery) isVoteUnknown() bool {
 	if r.run.restoreID != 0 || r.judgeAnchor() != quorum.Unvouched || r.getTrust() != quorum.Unvouched {
 		return false
 	}
-	joined := r.log.GetAcceptorState()
+	joined := r.log.Acceptor.GetState()
 	if !r.keepsAcceptedValue() {
 		joined.Accepted = wire.Ballot{}
 	}
@@ -71,12 +71,12 @@ func (r *Recovery) isVoteUnknown() bool {
 // recoverAcceptor joins the peers' registers at the end of a recovery. Until then, a report may still show that this disk is stale.
 func (r *Recovery) recoverAcceptor() {
 	if !r.keepsAcceptedValue() {
-		r.log.DiscardAcceptedValue()
+		r.log.Acceptor.DiscardAcceptedValue()
 	}
 	for _, register := range r.listPeerRegisters() {
 		if len(register.Value) == 0 && r.getTrust() == quorum.Trusted {
 			register.Accepted = wire.Ballot{} // This disk has lost no vote.
 		}
-		r.log.JoinAcceptorState(&register)
+		r.log.Acceptor.JoinState(&register)
 	}
 }

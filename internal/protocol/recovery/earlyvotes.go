@@ -43,7 +43,7 @@ func (r *Recovery) endEarlyVotes() {
 	}
 }
 
-func (r *Recovery) isRestoring() bool { return r.run.restoreID != 0 || r.isRestoreUnsealed() }
+func (r *Recovery) isRestoring() bool { return r.run.restoreID != 0 || r.host.IsRestorePending() }
 
 // IsVotingEarly reports whether the node recovers, and may vote on each key for which CanVoteAfterReading has been true since Records.BeginEarlyVotes.
 func (r *Recovery) IsVotingEarly() bool {

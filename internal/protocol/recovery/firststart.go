@@ -44,7 +44,7 @@ func (r *Recovery) needsResumeForFirstStart() bool {
 
 // listFirstStartGroups returns the other groups whose logs a first start must ask.
 func (r *Recovery) listFirstStartGroups() []topology.GroupID {
-	h, book := r.host, r.log.GetAddressBook()
+	h, book := r.host, r.log.Members.GetAddressBook()
 	if h.Group != topology.RegistryGroup {
 		witnessGroup, _ := r.getWitnessGroup()
 		return []topology.GroupID{topology.RegistryGroup, witnessGroup}

@@ -2,7 +2,7 @@ package recovery
 
 // needsGrowthRecovery reports whether the address book has reached this owner's step of the growth from five owners to six.
 func (r *Recovery) needsGrowthRecovery() bool {
-	return r.log.GetAddressBook().Growth.HasBegunRecoveryOf(r.host.Slot)
+	return r.log.Members.GetAddressBook().Growth.HasBegunRecoveryOf(r.host.Slot)
 }
 
 // IsGrowthRecoveryDue reports whether this owner has yet to begin the recovery of that step. Its status must not be ready then,

@@ -177,7 +177,7 @@ func (r *Recovery) rejectUncheckedLog() bool {
 	switch a := &r.run; {
 	case !r.hasUncheckedEntries(a.peers):
 		return false
-	case r.isRestoreUnsealed():
+	case r.host.IsRestorePending():
 	case a.isColdStart && r.judgeAnchor() == quorum.Unvouched:
 		// Without an active majority the peers cannot choose the entries again, so they may be real.
 	case a.followsUncheckedLogWait:
@@ -189,7 +189,7 @@ func (r *Recovery) rejectUncheckedLog() bool {
 		// The disk is probably intact, and no timeout bounds the time in which its peers learn a chosen entry.
 		id := a.id
 		a.uncheckedLogDeadline = r.host.Now.Add(uncheckedLogTimeout)
-		r.log.RefuteLastEntry(func() {
+		r.log.Syncer.RefuteLastEntry(func() {
 			if r.state.Recovering && a.id == id && !a.isFencing {
 				r.endUncheckedLogWait()
 			}

@@ -38,7 +38,7 @@ func (r *Recovery) sendFence(slot int) {
 func (r *Recovery) buildProofPage(slot int, m *wire.Fence) *wire.FenceReply {
 	h, list, start := r.host, &r.proofLists[slot], int(m.ProofCursor.Index)
 	if start == 0 && list.fenceID != m.ID {
-		*list = proofList{fenceID: m.ID, id: h.NewRequestID(), proofs: r.log.ListUnloggedProofs()}
+		*list = proofList{fenceID: m.ID, id: h.NewRequestID(), proofs: r.log.Proofs.ListUnloggedProofs()}
 	}
 	if start > 0 && list.id != m.ProofCursor.ListID || start > len(list.proofs) {
 		return nil
@@ -57,7 +57,7 @@ func (r *Recovery) joinProofPage(slot int, m *wire.FenceReply) (isComplete bool)
 	if expected := a.fences[slot].cursor; m.ProofCursor != expected && (m.ProofCursor.Index > 0 || expected.Index > 0) {
 		return false
 	}
-	r.log.JoinProofs(h.Layout.Owner(h.Group, slot), m.Proofs)
+	r.log.Proofs.JoinProofs(h.Layout.Owner(h.Group, slot), m.Proofs)
 	if m.HasMoreProofs {
 		a.fences[slot] = fenceRequest{cursor: wire.ProofCursor{ListID: m.ProofCursor.ListID, Index: m.ProofCursor.Index + uint32(len(m.Proofs))}}
 		a.fenceDeadline = h.Now.Add(fenceTimeout)

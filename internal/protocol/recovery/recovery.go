@@ -119,7 +119,7 @@ func (r *Recovery) saveState() { r.host.Put(stateKey, 0, &r.state) }
 
 // IsComplete reports whether the node is active, and no restore keeps it from serving.
 func (r *Recovery) IsComplete() bool {
-	return r.host.Active && !r.isRestoreUnsealed() && !r.hasMissedRestore()
+	return r.host.Active && !r.host.IsRestorePending() && !r.hasMissedRestore()
 }
 
 // IsBusy reports whether a recovery is running, whose resends need frequent ticks.

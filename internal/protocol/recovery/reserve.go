@@ -93,7 +93,7 @@ func (r *Recovery) handleFence(from host.Peer, slot int, m *wire.Fence) {
 	}
 	reply.Dependency, reply.OwnerState, reply.State = h.DependOn(h.Registry.Size()), r.buildOwnerState(), r.state.GroupState
 	reply.IsCursorVoid = r.records.IsCursorVoid(m.Copied)
-	reply.Acceptor, reply.AddressBook = r.log.GetAcceptorState(), r.log.GetSignedAddressBook()
+	reply.Acceptor, reply.AddressBook = r.log.Acceptor.GetState(), r.log.Members.GetSignedAddressBook()
 	reply.End = wire.Cursor{Boot: r.records.GetBoot(), Position: h.Store.GetEnd()}
 	reply.UnixMilli = uint64(h.Now.UnixMilli())
 	h.SendWhenDurable(from, reply)

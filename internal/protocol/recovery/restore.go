@@ -16,7 +16,7 @@ import (
 // be replayed after a later loss.
 func (r *Recovery) BeginRestore(signed authority.Signed) error {
 	var order registry.RestoreOrder
-	if _, err := r.host.Genesis.Anchor.OpenCurrent(r.log.GetAuthorityChain(), signed, &order); err != nil {
+	if _, err := r.host.Genesis.Anchor.OpenCurrent(r.log.Members.GetAuthorityChain(), signed, &order); err != nil {
 		return err
 	}
 	if order.Group != r.host.Group || !slices.Contains(order.BootIDs, uint64(r.records.GetBoot())) {
@@ -51,10 +51,6 @@ func (r *Recovery) BeginRestore(signed authority.Signed) error {
 // one of them (see registry.MinRestoreIDStep). Such a backup is then an ordinary old disk.
 func (r *Recovery) getIncarnationFloor() quorum.Incarnation {
 	return quorum.Incarnation(max(r.state.RestoreID, r.host.Registry.GetRestoreID(r.host.Group)))
-}
-
-func (r *Recovery) isRestoreUnsealed() bool {
-	return r.state.RestoreID != 0 && r.host.Registry.GetRestoreID(r.host.Group) < r.state.RestoreID
 }
 
 func (r *Recovery) buildLogHead(receiver topology.GroupID) wire.LogHead {

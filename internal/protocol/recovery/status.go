@@ -61,7 +61,7 @@ func (r *Recovery) buildStatus() (status Status, describe func(*Recovery) string
 	switch {
 	case r.log.GetSplitView() != nil:
 		describe = func(r *Recovery) string { return "an operator, because of a " + r.log.GetSplitView().Error() }
-	case !r.state.Recovering && r.isRestoreUnsealed():
+	case !r.state.Recovering && r.host.IsRestorePending():
 		status.NeedsRestore = true
 		describe = func(*Recovery) string { return "`qcmesh restore` to finish sealing the group's committee epochs" }
 	case !r.state.Recovering:
@@ -76,7 +76,7 @@ func (r *Recovery) buildStatus() (status Status, describe func(*Recovery) string
 		describe = (*Recovery).describeCopy
 	case r.needsRestore():
 		status.NeedsRestore, describe = true, (*Recovery).describeLoss
-	case r.log.HasWithheldTail() && r.judgeAnchor() == quorum.Trusted:
+	case r.log.Entries.HasWithheldTail() && r.judgeAnchor() == quorum.Trusted:
 		describe = func(*Recovery) string {
 			return "the owners of group 0, or a node with the same registry entries: an earlier release wrote the last ones, and a restore may have abandoned them; keep this disk"
 		}

@@ -31,10 +31,10 @@ func getAddressedPeer(from host.Peer) host.Peer { return host.Peer{Node: from.No
 
 // describeAddress returns a suffix for the status of a node that lacks answers from its peers.
 func (r *Recovery) describeAddress() string {
-	if r.log.MayLackAddressBook() {
+	if r.log.Members.MayLackAddressBook() {
 		return "; a peer at an unknown address has a newer address book, so run `qcmesh topology activate`"
 	}
-	book := r.log.GetAddressBook()
+	book := r.log.Members.GetAddressBook()
 	if r.host.ID.IsAdded() && book.Growth < topology.GrowthCounted {
 		return "; its group counts it once `qcmesh topology grow` has seen every added node"
 	}

@@ -16,7 +16,7 @@ import (
 func (r *Recovery) Resume(signed authority.Signed) error {
 	h := r.host
 	var statement registry.ResumeStatement
-	if _, err := h.Genesis.Anchor.OpenCurrent(r.log.GetAuthorityChain(), signed, &statement); err != nil {
+	if _, err := h.Genesis.Anchor.OpenCurrent(r.log.Members.GetAuthorityChain(), signed, &statement); err != nil {
 		return err
 	}
 	if statement.Group != h.Group || !slices.Contains(statement.BootIDs, uint64(r.records.GetBoot())) {
@@ -45,9 +45,9 @@ func (r *Recovery) getTrust() quorum.Trust {
 	trust := r.judgeAnchor()
 	switch {
 	case trust == quorum.Replaced:
-	case r.records.HasLostRecords() || r.log.IsTailUnconfirmable():
+	case r.records.HasLostRecords() || r.log.Entries.IsTailUnconfirmable():
 		return quorum.Stale
-	case trust == quorum.Trusted && r.log.HasWithheldTail():
+	case trust == quorum.Trusted && r.log.Entries.HasWithheldTail():
 		return quorum.Unvouched
 	}
 	return trust

@@ -38,5 +38,5 @@ func (r *Recovery) AnswerUnverified(from host.Peer, message wire.Message) {
 // mayBeUnlistedWitness reports whether from may be of a group that was added after this unvouched machine was saved.
 // No link from it can be verified, and a rehearsal may have added it, so its reports mark no disk. They only refute a statement.
 func (r *Recovery) mayBeUnlistedWitness(from host.Peer) bool {
-	return !r.log.GetAddressBook().Has(from.Node) && r.judgeAnchor() == quorum.Unvouched && r.run.unlistedWitness == nil
+	return !r.log.Members.GetAddressBook().Has(from.Node) && r.judgeAnchor() == quorum.Unvouched && r.run.unlistedWitness == nil
 }

@@ -122,7 +122,7 @@ func (r *Recovery) loadEarlierReports() {
 			r.witness.received[observation.Node] = observation.Progress
 		}
 	}
-	if own := r.log.GetAddressBook().Find(h.ID); own != nil {
+	if own := r.log.Members.GetAddressBook().Find(h.ID); own != nil {
 		retired := own.MinProgress
 		r.witness.addKnownReport(h.Slot, wire.Progress{Incarnation: quorum.Incarnation(retired.Incarnation), Position: storage.Position(retired.Position)})
 	}

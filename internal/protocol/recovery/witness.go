@@ -35,7 +35,7 @@ func (r *Recovery) getSpareWitnessGroup() (group topology.GroupID, exists bool) 
 	h, groupCount := r.host, r.host.GetGroupCount()
 	witnessGroup, _ := r.getWitnessGroup()
 	for distance := 1; distance < groupCount; distance++ {
-		if group = topology.GroupID((int(h.Group) + groupCount - distance) % groupCount); !r.log.GetAddressBook().IsRetired(h.Layout, group) {
+		if group = topology.GroupID((int(h.Group) + groupCount - distance) % groupCount); !r.log.Members.GetAddressBook().IsRetired(h.Layout, group) {
 			return group, group != witnessGroup
 		}
 	}
@@ -43,7 +43,7 @@ func (r *Recovery) getSpareWitnessGroup() (group topology.GroupID, exists bool) 
 }
 
 func (r *Recovery) findNextGroup() topology.GroupID {
-	return r.log.GetAddressBook().FindNextGroup(r.host.Layout, r.host.Group)
+	return r.log.Members.GetAddressBook().FindNextGroup(r.host.Layout, r.host.Group)
 }
 
 func (r *Recovery) sendReports() {

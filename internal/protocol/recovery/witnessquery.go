@@ -67,7 +67,7 @@ func (r *Recovery) listAskedGroups() []topology.GroupID {
 		groups = append(groups, spare)
 	}
 	// The log may be older than the next group's activation.
-	if next := r.findNextGroup(); r.log.GetAddressBook().Has(h.Layout.Owner(next, 0)) {
+	if next := r.findNextGroup(); r.log.Members.GetAddressBook().Has(h.Layout.Owner(next, 0)) {
 		groups = append(groups, next)
 	}
 	if r.getTrust() == quorum.New && !r.hasHistory() {

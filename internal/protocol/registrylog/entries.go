@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/paxos"
+	"github.com/wilhaven/qcmesh/internal/protocol/proofpool"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
@@ -44,9 +47,47 @@ func getEntryKey(index uint64) storage.Key {
 	return storage.Key{Space: host.SpaceRegistryLog, Round: index}
 }
 
+// EntryStore keeps the log's entries on the disk, and is the only writer of host.Registry.
+type EntryStore struct {
+	host     *host.Host
+	proofs   *proofpool.Pool
+	acceptor *paxos.Acceptor
+
+	recentEntries     [][]byte
+	unsavedPlacements []unsavedValue
+	snapshots         snapshotState
+	salvage           salvageState
+	successor         successorState
+	tail              tailState
+}
+
+// loadRegistry builds host.Registry from the store, and loads the Paxos register for its next entry.
+func (e *EntryStore) loadRegistry() {
+	e.loadSnapshot()
+	e.replayEntries()
+	e.acceptor.Load()
+	e.withholdTail()
+}
+
+// saveRepairs makes the writes that loadRegistry has postponed.
+func (e *EntryStore) saveRepairs() {
+	if e.snapshots.mustEraseHeader {
+		e.host.PutUnreported(snapshotHeaderKey, 0, new(SnapshotHeader))
+	}
+	if e.successor.mustErase {
+		e.host.Put(getEntryKey(e.host.Registry.Size()), 0, &erasedEntry)
+	}
+	e.savePlacements()
+}
+
+// replayEntry applies a stored entry before the event loop runs.
+func (e *EntryStore) replayEntry(entry []byte) {
+	e.proofs.RunWithResults(listEntryProofs(entry), func() { e.applyEntry(entry) })
+}
+
 // replayEntries applies the stored entries that follow the registry's state.
-func (l *Log) replayEntries() {
-	h := l.host
+func (e *EntryStore) replayEntries() {
+	h := e.host
 	var previous, entry StoredEntry
 	if size := h.Registry.Size(); size > 0 {
 		h.Load(getEntryKey(size-1), &previous)
@@ -57,12 +98,12 @@ func (l *Log) replayEntries() {
 		if (entry.isLinked() || previous.isLinked()) && entry.PreviousHead != h.Registry.Checkpoint().Head {
 			return
 		}
-		if !entry.isLinked() && restoreSize > 0 && l.isOlderThanRestore(restoreSize-1) {
-			l.successor.mustErase = true
+		if !entry.isLinked() && restoreSize > 0 && e.isOlderThanRestore(restoreSize-1) {
+			e.successor.mustErase = true
 			return
 		}
 		restoreID := h.Registry.GetRestoreID(topology.RegistryGroup)
-		l.replayEntry(entry.Data)
+		e.replayEntry(entry.Data)
 		if h.Registry.GetRestoreID(topology.RegistryGroup) != restoreID {
 			restoreSize = h.Registry.Size()
 		}
@@ -70,35 +111,35 @@ func (l *Log) replayEntries() {
 }
 
 // appendEntry stores and applies a chosen entry.
-func (l *Log) appendEntry(data []byte) {
-	previous := l.host.Registry.Checkpoint()
+func (e *EntryStore) appendEntry(data []byte) {
+	previous := e.host.Registry.Checkpoint()
 	entry := StoredEntry{PreviousHead: previous.Head, Data: bytes.Clone(data)}
-	isStored := l.matchTail(data)
-	if l.eraseSuccessor(previous.Extend(data)); l.host.Err() != nil {
+	isStored := e.matchTail(data)
+	if e.eraseSuccessor(previous.Extend(data)); e.host.Err() != nil {
 		return
 	}
-	l.applyEntry(entry.Data)
-	l.checkOrphans()
+	e.applyEntry(entry.Data)
+	e.checkOrphans()
 	if !isStored {
-		l.host.Put(getEntryKey(previous.Size), 0, &entry)
+		e.host.Put(getEntryKey(previous.Size), 0, &entry)
 	}
-	l.savePlacements()
+	e.savePlacements()
 }
 
-func (l *Log) applyEntry(entry []byte) {
-	state := l.host.Registry
+func (e *EntryStore) applyEntry(entry []byte) {
+	state := e.host.Registry
 	firstID := state.EpochCount()
 	// Skipping an entry from a later release could hide evidence, so stop.
-	if err := state.AppendWithVerifiedProofs(entry, l.isProofVerified); err != nil {
-		l.host.Fail(fmt.Errorf("apply registry log entry %d: %w", state.Size(), err))
+	if err := state.AppendWithVerifiedProofs(entry, e.proofs.IsProofVerified); err != nil {
+		e.host.Fail(fmt.Errorf("apply registry log entry %d: %w", state.Size(), err))
 		return
 	}
-	l.recentEntries = append(l.recentEntries, entry)
-	for len(l.recentEntries) > maxRecentEntryCount || len(takeEntries(l.recentEntries, maxRecentBytes)) < len(l.recentEntries) {
-		l.recentEntries = slices.Delete(l.recentEntries, 0, 1)
+	e.recentEntries = append(e.recentEntries, entry)
+	for len(e.recentEntries) > maxRecentEntryCount || len(takeEntries(e.recentEntries, maxRecentBytes)) < len(e.recentEntries) {
+		e.recentEntries = slices.Delete(e.recentEntries, 0, 1)
 	}
-	l.recordPlacements(firstID)
-	l.takeSnapshotIfDue(len(entry))
+	e.recordPlacements(firstID)
+	e.takeSnapshotIfDue(len(entry))
 }
 
 // takeEntries returns the longest prefix of entries that fits in maxBytes.
@@ -114,20 +155,20 @@ func takeEntries(entries [][]byte, maxBytes int) [][]byte {
 
 // findRecentEntries returns the entries from start on that fit in maxBytes, unless
 // the one at start is only on disk. The result is valid until the next entry.
-func (l *Log) findRecentEntries(start uint64, maxBytes int) (entries [][]byte, isRecent bool) {
-	firstRecent := l.host.Registry.Size() - uint64(len(l.recentEntries))
+func (e *EntryStore) findRecentEntries(start uint64, maxBytes int) (entries [][]byte, isRecent bool) {
+	firstRecent := e.host.Registry.Size() - uint64(len(e.recentEntries))
 	if start < firstRecent {
 		return nil, false
 	}
-	return takeEntries(l.recentEntries[start-firstRecent:], maxBytes), true
+	return takeEntries(e.recentEntries[start-firstRecent:], maxBytes), true
 }
 
 // ReadEntries calls done with the entries from start on that the log has now and
 // that fit in maxBytes, which must be enough for any one entry. It reads old entries
 // off the event loop. A read error stops the node.
-func (l *Log) ReadEntries(start uint64, maxBytes int, done func([][]byte, error)) {
-	h, end := l.host, l.host.Registry.Size()
-	if recent, isRecent := l.findRecentEntries(min(start, end), maxBytes); isRecent {
+func (e *EntryStore) ReadEntries(start uint64, maxBytes int, done func([][]byte, error)) {
+	h, end := e.host, e.host.Registry.Size()
+	if recent, isRecent := e.findRecentEntries(min(start, end), maxBytes); isRecent {
 		done(slices.Clone(recent), nil)
 		return
 	}
@@ -160,4 +201,24 @@ func readStoredEntries(store host.Store, start, end uint64, maxBytes int) ([][]b
 		entries = append(entries, entry.Data)
 	}
 	return entries, nil
+}
+
+// ObsoleteLogError is a host.ErrObsoleteDisk with the evidence of the obsolete store. A proof is
+// valid in any log, and that store may have the only copy. The driver must therefore keep
+// Proofs durably, for the node's later starts, before it sets the store aside.
+type ObsoleteLogError struct {
+	error
+	Proofs []certificate.Evidence
+	// RestoreID is the restore that has abandoned the log, or 0. The driver passes it to the next start.
+	RestoreID uint64
+}
+
+func (e *ObsoleteLogError) Unwrap() error { return e.error }
+
+func (e *EntryStore) failAsObsolete(cause error, restoreID uint64) {
+	proofs := e.proofs.ListUnloggedProofs()
+	for _, logged := range e.host.Registry.ListEvidence() {
+		proofs = append(proofs, logged.Evidence)
+	}
+	e.host.Fail(&ObsoleteLogError{fmt.Errorf("%w: %w", host.ErrObsoleteDisk, cause), proofs, restoreID})
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
@@ -19,6 +18,8 @@ import (
 // the one with the earlier restore is therefore obsolete. Any other difference is
 // a split view, which no node can resolve. See journal/decisions/stray-copies.md.
 type forkState struct {
+	// splitView is permanent.
+	splitView error
 	// suspected is a split view between this node and a peer that are both recovering.
 	// The recovery continues. Its success clears suspected, and so do suspectedUntil and a matching log at suspectedNode.
 	suspected      error
@@ -46,8 +47,8 @@ func (l *Log) expireLaterRestores() {
 // showed a different log.
 func (l *Log) GetSplitView() error {
 	switch {
-	case l.splitView != nil:
-		return l.splitView
+	case l.fork.splitView != nil:
+		return l.fork.splitView
 	case l.MayBeAbandoned():
 		return l.fork.laterRestores[slices.Min(slices.Collect(maps.Keys(l.fork.laterRestores)))].err
 	case !l.host.Active && !l.host.IsDue(l.fork.suspectedUntil):
@@ -63,7 +64,7 @@ func (l *Log) MayBeAbandoned() bool { return !l.host.Active && len(l.fork.laterR
 // ConfirmLog is called at the end of a recovery.
 func (l *Log) ConfirmLog() {
 	l.fork.laterRestores = nil
-	l.abandonTail()
+	l.Entries.abandonTail()
 }
 
 func (l *Log) clearSuspicion(node topology.NodeID) {
@@ -122,7 +123,7 @@ func (l *Log) handleLaterRestore(sender topology.NodeID, m *wire.Fork, cause err
 		}
 	}
 	if isActive || senderCount > layout.Replicas-layout.Majority() {
-		l.failAsObsolete(cause, m.RestoreID)
+		l.Entries.failAsObsolete(cause, m.RestoreID)
 	}
 }
 
@@ -136,30 +137,10 @@ func (l *Log) lacksRequiredRestore(m *wire.LogEntries) bool {
 	return m.RestoreID < l.fork.requiredRestoreID && !l.host.IsDue(l.fork.requiredUntil)
 }
 
-// ObsoleteLogError is a host.ErrObsoleteDisk with the evidence of the obsolete store. A proof is
-// valid in any log, and that store may have the only copy. The driver must therefore keep
-// Proofs durably, for the node's later starts, before it sets the store aside.
-type ObsoleteLogError struct {
-	error
-	Proofs []certificate.Evidence
-	// RestoreID is the restore that has abandoned the log, or 0. The driver passes it to the next start.
-	RestoreID uint64
-}
-
-func (e *ObsoleteLogError) Unwrap() error { return e.error }
-
-func (l *Log) failAsObsolete(cause error, restoreID uint64) {
-	proofs := l.ListUnloggedProofs()
-	for _, logged := range l.host.Registry.ListEvidence() {
-		proofs = append(proofs, logged.Evidence)
-	}
-	l.host.Fail(&ObsoleteLogError{fmt.Errorf("%w: %w", host.ErrObsoleteDisk, cause), proofs, restoreID})
-}
-
 func (l *Log) reportSplitView(err error) {
-	if l.splitView == nil {
-		l.splitView = fmt.Errorf("split view: %w", err)
-		l.host.Logger.Error("holding all traffic", "error", l.splitView)
+	if l.fork.splitView == nil {
+		l.fork.splitView = fmt.Errorf("split view: %w", err)
+		l.host.Logger.Error("holding all traffic", "error", l.fork.splitView)
 	}
 }
 

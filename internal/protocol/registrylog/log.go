@@ -2,80 +2,64 @@
 // facts that every verifier has in full on its disk (entries.go). A start replays
 // only the entries after the last snapshot of the derived state (snapshot.go).
 //
-// The owners of the registry group choose each entry by Multi-Paxos
-// (acceptor.go, proposer.go), and gossip carries it to all nodes (gossip.go, pull.go).
-// Gossip alone gives no real-time guarantee, so a fact that lowers a weight is
-// only pending until a majority of every affected group holds it; then a marker
-// makes it stored (barrier.go, relay.go). New proofs of equivocation spread ahead
-// of the log (proofs.go, proofcheck.go, proofsend.go).
+// The owners of the registry group choose each entry (package paxos, voting.go), and gossip
+// carries it to all nodes (gossip.go, pull.go). A fact that lowers a weight is only pending until
+// a majority of every affected group holds it (package barrier); then a marker makes it stored.
+// New proofs of equivocation (package proofpool) and address books (package membership) spread ahead of the log.
 package registrylog
 
 import (
-	"time"
-
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
-	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/barrier"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/membership"
+	"github.com/wilhaven/qcmesh/internal/protocol/paxos"
+	"github.com/wilhaven/qcmesh/internal/protocol/proofpool"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-// Log is one node's part in the replication of the registry. It is the only
-// writer of host.Registry.
+// Log is one node's part in the replication of the registry. It decides which entries to take from peers, and drives its parts.
 type Log struct {
-	host         *host.Host
-	splitView    error
-	pruneVersion uint64
-	flushedSize  uint64
+	Entries *EntryStore
+	Members *membership.View
+	Proofs  *proofpool.Pool
+	Syncer  *Syncer
+	// Acceptor, Barriers and proposer are idle outside the registry group.
+	Acceptor *paxos.Acceptor
+	Barriers *barrier.Tracker
+	proposer *paxos.Proposer
 
-	recentEntries     [][]byte
-	unsavedPlacements []unsavedValue
-	snapshots         snapshotState
-	salvage           salvageState
-	successor         successorState
-	tail              tailState
-
-	addressBook     addressBook
-	peerRevocations peerRevocations
-	unadopted       unadoptedBooks
-	rotationFence   wire.AddressBook
-	// unverifiedBookVersion is the last newer address book version that an unverified link has announced.
-	unverifiedBookVersion uint64
-	unverifiedBookExpiry  time.Time
-	offer                 offeredBook
-	nextOfferRequest      time.Time
-	gossip                gossipState
-	hasUnlistedLog        bool
-	fork                  forkState
-	restore               restoreState
-	source                sourceState
-	proofs                proofPool
-	sync                  syncState
-	waiters               []*waiter
-
-	// Used in the registry group only.
-	acceptor   wire.AcceptorState
-	archive    archiveState
-	proposer   proposerState
-	contention contentionState
-	barriers   []*entryBarriers
-	relay      relayState
+	host           *host.Host
+	pruneVersion   uint64
+	flushedSize    uint64
+	gossip         gossipState
+	hasUnlistedLog bool
+	fork           forkState
+	restore        restoreState
+	source         sourceState
+	waiters        waiterList
 }
 
-// New loads the log from the store. initialBook is the address book in the
-// node's configuration, and unadoptedBook an earlier result of GetUnadoptedRotation. An error stops the host.
+func newEmptyLog(h *host.Host) *Log {
+	l := &Log{host: h, Members: membership.New(h), Acceptor: paxos.NewAcceptor(h)}
+	l.waiters = waiterList{host: h, fork: &l.fork}
+	l.Proofs = proofpool.New(h, l.Members)
+	l.Entries = &EntryStore{host: h, proofs: l.Proofs, acceptor: l.Acceptor}
+	l.Syncer = &Syncer{host: h, waiters: &l.waiters}
+	l.Barriers = barrier.NewTracker(h, l.Members, l.buildPush)
+	l.proposer = paxos.NewProposer(h, l.Acceptor, proposerLog{l})
+	return l
+}
+
+// New loads the log from the store. initialBook and unadoptedBook are for membership.View.Load. An error stops the host.
 func New(h *host.Host, initialBook, unadoptedBook authority.Signed) *Log {
-	l := &Log{host: h}
-	l.loadSnapshot()
-	l.replayEntries()
-	h.Load(acceptorKey, &l.acceptor)
-	l.withholdTail()
-	l.loadAddressBook(l.chooseInitialBook(initialBook))
-	l.loadPeerRevocations()
-	l.loadUnadoptedBooks(initialBook, unadoptedBook)
-	l.loadProofs()
-	l.loadSalvageState()
+	l := newEmptyLog(h)
+	l.Entries.loadRegistry()
+	l.Members.Load(initialBook, unadoptedBook)
+	l.Proofs.Load()
+	l.Entries.loadSalvageState()
 	l.loadRestoreState()
 	l.gossip.pushedSize = h.Registry.Size()
 	return l
@@ -85,23 +69,15 @@ func New(h *host.Host, initialBook, unadoptedBook authority.Signed) *Log {
 // be this node's, and before its origin is cleared, which is the only other trace of a salvage.
 // inherited has the proofs of the node's earlier stores.
 func (l *Log) FinishLoading(inherited []certificate.Evidence) {
-	if l.snapshots.mustEraseHeader {
-		l.host.PutUnreported(snapshotHeaderKey, 0, new(SnapshotHeader))
+	l.Entries.saveRepairs()
+	if l.host.Store.GetOrigin() == storage.OriginSalvaged {
+		l.host.Put(restoreOrderKey, 0, &l.restore)
 	}
-	if l.successor.mustErase {
-		l.host.Put(getEntryKey(l.host.Registry.Size()), 0, &erasedEntry)
-	}
-	l.savePlacements()
-	l.saveSalvageState()
-	l.saveConfiguredBook()
-	l.adoptProofs(inherited)
-	l.appendVotedTail() // A group of one has nobody to ask.
+	l.Entries.saveSalvageState()
+	l.Members.SaveConfiguredBook()
+	l.Proofs.AdoptProofs(inherited)
+	l.Entries.appendVotedTail() // A group of one has nobody to ask.
 }
-
-// canVote reports whether this node counts in majorities.
-func (l *Log) canVote() bool { return l.host.Active && l.splitView == nil }
-
-func (l *Log) isAcceptor() bool { return l.host.Group == topology.RegistryGroup && l.canVote() }
 
 // Handle processes a message of this package's protocols and ignores any other.
 func (l *Log) Handle(from host.Peer, message wire.Message) {
@@ -115,25 +91,27 @@ func (l *Log) Handle(from host.Peer, message wire.Message) {
 	case *wire.Fork:
 		l.handleFork(from, m)
 	case *wire.Proofs:
-		l.handleProofs(from, m)
+		l.Proofs.HandleProofs(from, m)
 	case *wire.AddressBook:
-		l.handleAddressBook(from, m)
+		l.Members.HandleAddressBook(from, m)
 	case *wire.Proposal:
 		l.handleProposal(from, m)
 	case *wire.ProposalReply:
-		l.handleProposalReply(from, m)
+		l.proposer.HandleReply(from, m)
 	case *wire.Sync:
 		l.handleSync(from, m)
 	case *wire.SyncReply:
-		l.handleSyncReply(from, m)
+		l.Syncer.handleSyncReply(from, m)
 	case *wire.Barrier:
 		l.handleBarrier(from)
 	case *wire.BarrierReply:
-		l.handleBarrierReply(from, m)
+		l.Barriers.HandleReply(from, m)
 	case *wire.Relay:
-		l.handleRelay(from, m)
+		if l.fork.splitView == nil {
+			l.Barriers.HandleRelay(from, m)
+		}
 	case *wire.RelayReply:
-		l.handleRelayReply(from, m)
+		l.Barriers.HandleRelayReply(from, m)
 	}
 }
 
@@ -142,20 +120,21 @@ func (l *Log) Flush() {
 	l.announceOnce()
 	if size := l.host.Registry.Size(); size != l.flushedSize {
 		l.flushedSize = size
-		l.stopIfChainsConflict()
+		l.Members.StopIfChainsConflict()
 		l.pushEntries()
-		l.reconcileProofs()
-		l.reconcileBarriers()
+		l.Proofs.Reconcile()
+		l.Barriers.Reconcile(2 * l.proposer.GetTakeoverDelay())
 		l.driveBarriers()
-		l.pollWaiters()
+		l.waiters.pollWaiters()
 		l.pruneStore()
 	}
-	l.forwardConfirmations()
-	l.startChecks()
-	l.pushProofs()
-	l.driveSync()
-	l.driveProposer()
-	l.saveSnapshot()
+	l.Barriers.ForwardConfirmations()
+	l.Proofs.Flush()
+	l.Syncer.driveSync()
+	if l.isAcceptor() {
+		l.proposer.Drive()
+	}
+	l.Entries.saveSnapshot()
 }
 
 // pruneStore applies a prune only after its barrier. The store never forgets a
@@ -178,15 +157,15 @@ func (l *Log) pruneStore() {
 // Tick handles timeouts and periodic work.
 func (l *Log) Tick() {
 	l.tickGossip()
-	l.tickOffer()
+	l.Members.ProbeOffer()
 	l.expireLaterRestores()
-	l.resendProofs()
+	l.Proofs.ResendProofs()
 	l.driveBarriers()
-	l.expireWaiters()
+	l.waiters.expireWaiters()
 }
 
 // IsBusy reports whether a resend or a deadline is pending, so that Tick must run more often.
 func (l *Log) IsBusy() bool {
-	return len(l.waiters) > 0 || l.hasProofWork() || l.gossip.nextSource != nil ||
-		l.isAcceptor() && (len(l.barriers) > 0 || l.proposer.request != nil || l.advanceAcceptor().HasValue())
+	return !l.waiters.isEmpty() || l.Proofs.IsSubmitting() || l.gossip.nextSource != nil ||
+		l.isAcceptor() && (l.Proofs.HasUnloggedProofs() || l.Barriers.IsBusy() || l.proposer.IsBusy())
 }

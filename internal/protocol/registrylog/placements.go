@@ -40,19 +40,19 @@ func (v rawValue) Code(c *codec.Coder) { c.Array(v) }
 
 // recordPlacements queues for saving the placements of the epochs from firstID on, which the
 // last entry registered. An empty list replaces that of any abandoned entry with the same index.
-func (l *Log) recordPlacements(firstID uint32) {
-	state, record := l.host.Registry, placementRecord{offset: l.host.Registry.CountEpochsBelow(firstID)}
+func (e *EntryStore) recordPlacements(firstID uint32) {
+	state, record := e.host.Registry, placementRecord{offset: e.host.Registry.CountEpochsBelow(firstID)}
 	for _, placement := range state.GetPlacements(firstID) {
 		record.placements = append(record.placements, placement)
 	}
-	l.unsavedPlacements = append(l.unsavedPlacements, unsavedValue{getPlacementKey(state.Size() - 1), codec.Append(nil, &record)})
+	e.unsavedPlacements = append(e.unsavedPlacements, unsavedValue{getPlacementKey(state.Size() - 1), codec.Append(nil, &record)})
 }
 
-func (l *Log) savePlacements() {
-	for _, unsaved := range l.unsavedPlacements {
-		l.host.PutUnreported(unsaved.key, 0, unsaved.encoded)
+func (e *EntryStore) savePlacements() {
+	for _, unsaved := range e.unsavedPlacements {
+		e.host.PutUnreported(unsaved.key, 0, unsaved.encoded)
 	}
-	l.unsavedPlacements = nil
+	e.unsavedPlacements = nil
 }
 
 // PlacementReader reads, on any goroutine, the placements of all epochs from one offset on.
@@ -63,9 +63,9 @@ type PlacementReader struct {
 }
 
 // NewPlacementReader returns a reader of the epochs that are registered now, except the first offset.
-func (l *Log) NewPlacementReader(offset uint32) *PlacementReader {
-	state := l.host.Registry
-	reader := &PlacementReader{store: l.host.Store, offset: offset, endOffset: state.CountRegisteredEpochs(), logSize: state.Size()}
+func (e *EntryStore) NewPlacementReader(offset uint32) *PlacementReader {
+	state := e.host.Registry
+	reader := &PlacementReader{store: e.host.Store, offset: offset, endOffset: state.CountRegisteredEpochs(), logSize: state.Size()}
 	if offset < reader.endOffset {
 		reader.entryIndex = state.FindRegistration(state.FindEpochID(offset))
 	}

@@ -48,11 +48,11 @@ func (l *Log) resumePull() {
 func (l *Log) handlePull(from host.Peer, m *wire.LogPull) {
 	state := l.host.Registry
 	start := min(m.StartIndex, state.Size())
-	if _, isRecent := l.findRecentEntries(start, 0); !isRecent && l.gossip.openPullCount >= maxOpenPulls {
+	if _, isRecent := l.Entries.findRecentEntries(start, 0); !isRecent && l.gossip.openPullCount >= maxOpenPulls {
 		return
 	}
 	l.gossip.openPullCount++
-	l.ReadEntries(start, maxPullBytes, func(entries [][]byte, err error) {
+	l.Entries.ReadEntries(start, maxPullBytes, func(entries [][]byte, err error) {
 		l.gossip.openPullCount--
 		if err == nil {
 			l.host.Send(from, l.describeEntries(start, entries))
@@ -60,10 +60,10 @@ func (l *Log) handlePull(from host.Peer, m *wire.LogPull) {
 	})
 }
 
-// buildEntries returns as many entries from start on as are in memory and fit in
-// maxBytes. The receiver pulls the others.
-func (l *Log) buildEntries(start uint64, maxBytes int) *wire.LogEntries {
-	entries, _ := l.findRecentEntries(start, maxBytes)
+// buildPush returns as many entries from start on as are in memory and fit in
+// maxPushBytes. The receiver pulls the others.
+func (l *Log) buildPush(start uint64) *wire.LogEntries {
+	entries, _ := l.Entries.findRecentEntries(start, maxPushBytes)
 	return l.describeEntries(start, entries)
 }
 
@@ -80,22 +80,19 @@ func (l *Log) describeEntries(start uint64, entries [][]byte) *wire.LogEntries {
 // entry is already durable at a majority of the acceptors.
 func (l *Log) pushEntries() {
 	if size := l.host.Registry.Size(); l.gossip.pushedSize < size {
-		message := l.buildEntries(l.gossip.pushedSize, maxPushBytes)
-		for _, submitter := range l.listSubmitters() {
+		message := l.buildPush(l.gossip.pushedSize)
+		for _, submitter := range l.Proofs.ListSubmitters() {
 			l.host.Send(submitter, message)
 		}
-		l.flood(message, l.host.Group == topology.RegistryGroup)
+		l.Members.Flood(message, l.host.Group == topology.RegistryGroup)
 		l.gossip.pushedSize = size
 	}
 }
 
 func (l *Log) handleEntries(from host.Peer, m *wire.LogEntries) {
 	state := l.host.Registry
-	if l.host.Layout.Group(from.Node) == l.host.Group {
-		slot := l.host.Layout.Slot(from.Node)
-		l.gossip.ownerSizes[slot] = max(l.gossip.ownerSizes[slot], m.Latest.Size)
-	}
-	if l.splitView != nil || l.lacksRequiredRestore(m) || !l.Observe(from, &m.Start) {
+	l.Barriers.ObserveLogSize(from.Node, m.Latest.Size)
+	if l.fork.splitView != nil || l.lacksRequiredRestore(m) || !l.Observe(from, &m.Start) {
 		return
 	}
 	size := state.Size()
@@ -105,7 +102,7 @@ func (l *Log) handleEntries(from host.Peer, m *wire.LogEntries) {
 			if index == size && (!l.admitSource(from, m) || !l.admitEntries(from, m, m.Entries[offset:])) {
 				return
 			}
-			l.appendEntry(entry)
+			l.Entries.appendEntry(entry)
 		case index < state.Size() && state.CheckpointAt(index).Extend(entry) != state.CheckpointAt(index+1):
 			l.host.Send(from, l.buildFork(index+1, false))
 			return
@@ -115,7 +112,7 @@ func (l *Log) handleEntries(from host.Peer, m *wire.LogEntries) {
 		l.source.checkedSize = state.Size() // The successors are from this node's own disk.
 	}
 	if state.Size() > size && state.Checkpoint() == m.Latest {
-		l.appendSuccessors()
+		l.Entries.appendSuccessors()
 	}
 	if state.Size() > size {
 		// Repeated pulls may still occupy the link, so the next one keeps a part of the backoff.

@@ -3,8 +3,6 @@ package registrylog
 import (
 	"fmt"
 	"math"
-	"slices"
-	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
@@ -16,82 +14,11 @@ import (
 // maxSignedUpdateBytes allows for the envelope and the signature around an update.
 const maxSignedUpdateBytes = registry.MaxUpdateBytes + authority.MaxOverheadBytes
 
-// waiter is a caller that waits for a condition on the log.
-type waiter struct {
-	subject  string
-	deadline time.Time
-	poll     func() (isDone bool, err error)
-	done     func(error)
-	// newUpdate is set while the waiter has an update to propose.
-	newUpdate authority.Signed
-	// extension is that of an entry with newUpdate.
-	extension registry.Extension
-	// maxRestoreID is the highest restore ID of the registry group after which newUpdate may be proposed.
-	maxRestoreID uint64
-}
-
-func (l *Log) addWaiter(w *waiter) {
-	switch isDone, err := w.poll(); {
-	case l.host.Err() != nil:
-		// The driver may discard a failed verifier before the waiter's deadline.
-		w.done(fmt.Errorf("%w: %w", host.ErrUnavailable, l.host.Err()))
-	case l.splitView != nil:
-		w.done(fmt.Errorf("%w: %w", host.ErrUnavailable, l.splitView))
-	case isDone || err != nil:
-		w.done(err)
-	case len(l.waiters) >= MaxWaiters:
-		w.done(fmt.Errorf("%w: %d requests already wait for the registry log", host.ErrUnavailable, MaxWaiters))
-	default:
-		l.waiters = append(l.waiters, w)
-	}
-}
-
-// completeWaiters ends the waiters that check selects. A callback may add one.
-func (l *Log) completeWaiters(check func(*waiter) (bool, error)) {
-	var completions []func()
-	l.waiters = slices.DeleteFunc(l.waiters, func(w *waiter) bool {
-		isDone, err := check(w)
-		if isDone || err != nil {
-			completions = append(completions, func() { w.done(err) })
-		}
-		return isDone || err != nil
-	})
-	for _, complete := range completions {
-		complete()
-	}
-}
-
-func (l *Log) pollWaiters() {
-	l.completeWaiters(func(w *waiter) (bool, error) { return w.poll() })
-}
-
-func (l *Log) expireWaiters() {
-	l.completeWaiters(func(w *waiter) (bool, error) {
-		if l.host.IsDue(w.deadline) {
-			return true, fmt.Errorf("%w: timed out waiting for %s", host.ErrUnavailable, w.subject)
-		}
-		return false, nil
-	})
-}
-
 // FailWaiters ends every wait of a failed verifier, which the driver may discard at any time.
-func (l *Log) FailWaiters() {
-	l.completeWaiters(func(*waiter) (bool, error) { return true, fmt.Errorf("%w: %w", host.ErrUnavailable, l.host.Err()) })
-}
+func (l *Log) FailWaiters() { l.waiters.failWaiters() }
 
-// findNewUpdate returns a waiter that has an update to propose, or nil.
-func (l *Log) findNewUpdate() *waiter {
-	for _, w := range l.waiters {
-		// A restore's entry may have arrived since the last poll.
-		if w.newUpdate != nil && l.checkNoLaterRestore(w.maxRestoreID) == nil {
-			return w
-		}
-	}
-	return nil
-}
-
-func (l *Log) checkNoLaterRestore(maxRestoreID uint64) error {
-	if id := l.host.Registry.GetRestoreID(topology.RegistryGroup); id > maxRestoreID {
+func checkNoLaterRestore(state *registry.State, maxRestoreID uint64) error {
+	if id := state.GetRestoreID(topology.RegistryGroup); id > maxRestoreID {
 		return fmt.Errorf("the update was checked before restore %d of group %d, so its epochs may have been in use before a rollback", id, topology.RegistryGroup)
 	}
 	return nil
@@ -111,7 +38,7 @@ func (l *Log) ApplyUpdateUnlessRestored(signed authority.Signed, maxRestoreID ui
 		done(fmt.Errorf("signedUpdate has %d bytes, at most %d are allowed", len(signed), maxSignedUpdateBytes))
 		return
 	}
-	chain, err := l.host.Genesis.Anchor.OpenCurrent(l.GetAuthorityChain(), signed, update)
+	chain, err := l.host.Genesis.Anchor.OpenCurrent(l.Members.GetAuthorityChain(), signed, update)
 	if err != nil {
 		done(err)
 		return
@@ -130,7 +57,7 @@ func (l *Log) ApplyUpdateUnlessRestored(signed authority.Signed, maxRestoreID ui
 	w.extension, w.maxRestoreID = update.GetExtension(), maxRestoreID
 	w.poll = func() (bool, error) {
 		// A rotation may arrive while the update waits.
-		if err := chain.CheckExtends(l.GetAuthorityChain()); err != nil {
+		if err := chain.CheckExtends(l.Members.GetAuthorityChain()); err != nil {
 			w.newUpdate = nil
 			return false, err
 		}
@@ -140,7 +67,7 @@ func (l *Log) ApplyUpdateUnlessRestored(signed authority.Signed, maxRestoreID ui
 		}
 		w.newUpdate = nil
 		if status == registry.UpdateNew {
-			if err := l.checkNoLaterRestore(maxRestoreID); err != nil {
+			if err := checkNoLaterRestore(l.host.Registry, maxRestoreID); err != nil {
 				return false, err
 			}
 			w.newUpdate = signed
@@ -148,46 +75,38 @@ func (l *Log) ApplyUpdateUnlessRestored(signed authority.Signed, maxRestoreID ui
 		return status == registry.UpdateStored, err
 	}
 	if _, err := w.poll(); err == nil {
-		l.addWaiter(w)
+		l.waiters.addWaiter(w)
 		return
 	}
 	// The update may rely on an entry that has not reached this owner yet.
-	l.Sync(func(err error) {
+	l.Syncer.Sync(func(err error) {
 		if err != nil {
 			done(err)
 			return
 		}
-		l.addWaiter(w)
+		l.waiters.addWaiter(w)
 	})
 }
 
 // ImportEvidence verifies proofs from outside the mesh and calls done once all
 // their signers are quarantined. If one is invalid, none is imported.
 func (l *Log) ImportEvidence(proofs []certificate.Evidence, done func(error)) {
-	if l.proofs.checker.queuedCount >= maxQueuedProofs {
-		done(fmt.Errorf("%w: %d proofs already wait for verification", host.ErrUnavailable, l.proofs.checker.queuedCount))
-		return
-	}
-	l.checkLater(proofs, func(*certificate.Evidence) bool { return true }, func() { l.finishImport(proofs, done) })
-	l.startChecks() // a failed verifier is not flushed, and must still answer
-}
-
-func (l *Log) finishImport(proofs []certificate.Evidence, done func(error)) {
-	for index := range proofs {
-		if err := l.checkProof(&proofs[index]); err != nil {
-			done(fmt.Errorf("evidence[%d]: %w", index, err))
-			return
-		}
-	}
-	l.JoinProofs(l.host.ID, proofs)
-	for index := range proofs {
-		l.reportProof(&proofs[index])
-	}
 	poll := func() (bool, error) {
 		for len(proofs) > 0 && l.isQuarantined(proofs[0].PublicKey) {
 			proofs = proofs[1:]
 		}
 		return len(proofs) == 0, nil
 	}
-	l.addWaiter(&waiter{subject: "the evidence to be stored", deadline: l.host.Now.Add(storeTimeout), poll: poll, done: done})
+	l.Proofs.ImportProofs(proofs, func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		l.waiters.addWaiter(&waiter{subject: "the evidence to be stored", deadline: l.host.Now.Add(storeTimeout), poll: poll, done: done})
+	})
+}
+
+func (l *Log) isQuarantined(signer certificate.PublicKey) bool {
+	logged := l.host.Registry.FindEvidence(signer)
+	return logged != nil && logged.Stored
 }

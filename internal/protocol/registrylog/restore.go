@@ -35,7 +35,7 @@ type restoreState struct {
 func (s *restoreState) Code(c *codec.Coder) { codec.Uint(c, &s.orderID) }
 
 func (l *Log) loadRestoreState() {
-	if l.host.Store.GetOrigin() != storage.OriginSalvaged { // saveSalvageState erases it otherwise.
+	if l.host.Store.GetOrigin() != storage.OriginSalvaged { // FinishLoading erases it otherwise.
 		l.host.Load(restoreOrderKey, &l.restore)
 	}
 	l.restore.unconfirmedSize = l.host.Registry.Size()
@@ -63,20 +63,15 @@ func (l *Log) getRegistryRestoreID() uint64 {
 	return max(l.restore.orderID, logged)
 }
 
-func (l *Log) isRestorePending() bool {
-	h := l.host
-	return *h.RestoreID != 0 && *h.RestoreID > h.Registry.GetRestoreID(h.Group)
-}
-
 // hasCheckedLog reports whether this node has recovered, and has not joined a restore after
 // its order. Otherwise it has acknowledged no record since its recovery began.
 func (l *Log) hasCheckedLog() bool {
-	return l.host.Active && (!l.isRestorePending() || l.restore.orderID >= *l.host.RestoreID)
+	return l.host.Active && (!l.host.IsRestorePending() || l.restore.orderID >= *l.host.RestoreID)
 }
 
 // recordHolder notes that a peer has the first size entries of this node's log.
 func (l *Log) recordHolder(node topology.NodeID, size uint64) {
-	if h := l.host; l.isRestorePending() && size >= l.restore.unconfirmedSize && h.Layout.Group(node) == h.Group {
+	if h := l.host; l.host.IsRestorePending() && size >= l.restore.unconfirmedSize && h.Layout.Group(node) == h.Group {
 		l.restore.holders |= bitset.Only(h.Layout.Slot(node))
 	}
 }
@@ -91,7 +86,7 @@ func (l *Log) isLogConfirmed() bool {
 func (l *Log) admitEntries(from host.Peer, m *wire.LogEntries, entries [][]byte) bool {
 	h, s := l.host, &l.restore
 	switch {
-	case !l.isRestorePending() || m.IsConfirmed || m.RestoreID >= *h.RestoreID:
+	case !l.host.IsRestorePending() || m.IsConfirmed || m.RestoreID >= *h.RestoreID:
 		// A start from a stale disk forgets the pending restore, but not orderID.
 		if !m.IsConfirmed && max(m.RestoreID, h.Registry.GetRestoreID(h.Group)) < s.orderID {
 			l.saveOrderID(0)

@@ -38,10 +38,10 @@ func (s *salvageState) Code(c *codec.Coder) {
 	})
 }
 
-func (l *Log) loadSalvageState() {
-	h, s := l.host, &l.salvage
+func (e *EntryStore) loadSalvageState() {
+	h, s := e.host, &e.salvage
 	if h.Store.GetOrigin() == storage.OriginSalvaged {
-		l.scanSalvagedStore()
+		e.scanSalvagedStore()
 		return
 	}
 	h.Load(orphansKey, s)
@@ -49,8 +49,8 @@ func (l *Log) loadSalvageState() {
 	s.orphans = slices.DeleteFunc(s.orphans, func(key storage.Key) bool { return key.Space < h.Registry.EpochCount() })
 }
 
-func (l *Log) scanSalvagedStore() {
-	h, s, isSampled := l.host, &l.salvage, make(map[uint32]bool)
+func (e *EntryStore) scanSalvagedStore() {
+	h, s, isSampled := e.host, &e.salvage, make(map[uint32]bool)
 	selection := storage.Selection{HasSpace: func(space uint32) bool {
 		return space == host.SpaceProofs || space == host.SpaceRegistryLog || space < host.FirstMetadataSpace && space >= h.Registry.EpochCount()
 	}}
@@ -62,9 +62,9 @@ func (l *Log) scanSalvagedStore() {
 		}
 		for _, summary := range page {
 			switch key := summary.Key; {
-			case key.Space == host.SpaceProofs && key.Round >= l.proofs.savedCount:
-				if saved := new(pendingProof); h.Load(key, saved) {
-					s.proofs = append(s.proofs, saved.evidence)
+			case key.Space == host.SpaceProofs:
+				if proof, isFound := e.proofs.LoadSalvaged(key); isFound {
+					s.proofs = append(s.proofs, proof)
 				}
 			case key.Space == host.SpaceRegistryLog && key.Round >= h.Registry.Size():
 				if entry := new(StoredEntry); h.Load(key, entry) {
@@ -81,55 +81,52 @@ func (l *Log) scanSalvagedStore() {
 	}
 }
 
-func (l *Log) saveSalvageState() {
-	h := l.host
-	if h.Store.GetOrigin() != storage.OriginSalvaged {
+func (e *EntryStore) saveSalvageState() {
+	if e.host.Store.GetOrigin() != storage.OriginSalvaged {
 		return
 	}
-	h.Put(restoreOrderKey, 0, &l.restore)
-	// The stored register may be for an entry behind the lost one.
-	if l.HasWithheldTail() {
-		h.Put(acceptorKey, 0, &l.tail.acceptor)
+	if e.HasWithheldTail() {
+		e.acceptor.ReplaceStored(e.tail.acceptor)
 	} else {
-		h.Put(acceptorKey, 0, l.advanceAcceptor())
+		e.acceptor.ReplaceStored(e.acceptor.GetState())
 	}
-	l.saveScanResults()
+	e.saveScanResults()
 }
 
-func (l *Log) saveScanResults() {
-	s := &l.salvage
-	l.host.Put(orphansKey, 0, s)
-	l.adoptProofs(s.proofs)
+func (e *EntryStore) saveScanResults() {
+	s := &e.salvage
+	e.host.Put(orphansKey, 0, s)
+	e.proofs.AdoptProofs(s.proofs)
 	s.proofs = nil
 }
 
 // GetMinNextEpochID returns the lowest epoch ID above those of all orphans.
-func (l *Log) GetMinNextEpochID() (id uint32) {
-	for _, key := range l.salvage.orphans {
+func (e *EntryStore) GetMinNextEpochID() (id uint32) {
+	for _, key := range e.salvage.orphans {
 		id = max(id, key.Space+1)
 	}
 	return id
 }
 
 // checkOrphans sets the store aside if the last entry has given an orphan's ID to another epoch.
-func (l *Log) checkOrphans() {
-	h, s := l.host, &l.salvage
+func (e *EntryStore) checkOrphans() {
+	h, s := e.host, &e.salvage
 	s.orphans = slices.DeleteFunc(s.orphans, func(key storage.Key) bool {
 		if key.Space >= h.Registry.EpochCount() {
 			return false
 		}
 		epoch, orphan := h.FindEpoch(key), new(record.Stored)
-		if epoch.ID != registry.CompactedEpochID && h.Load(key, orphan) && !orphan.IsUnverified && !l.isSignedFor(epoch, key.Round, &orphan.Record.Sets[0]) {
-			l.failAsObsolete(fmt.Errorf("epoch ID %d is %s/%d, but its salvaged records are of another epoch", key.Space, epoch.Name, epoch.Number), 0)
+		if epoch.ID != registry.CompactedEpochID && h.Load(key, orphan) && !orphan.IsUnverified && !e.isSignedFor(epoch, key.Round, &orphan.Record.Sets[0]) {
+			e.failAsObsolete(fmt.Errorf("epoch ID %d is %s/%d, but its salvaged records are of another epoch", key.Space, epoch.Name, epoch.Number), 0)
 		}
 		return true
 	})
 }
 
 // isSignedFor reports whether set has only statements of epoch's members for round.
-func (l *Log) isSignedFor(epoch *registry.Epoch, round uint64, set *record.StatementSet) bool {
+func (e *EntryStore) isSignedFor(epoch *registry.Epoch, round uint64, set *record.StatementSet) bool {
 	key := certificate.Key{Committee: epoch.Name, Epoch: epoch.Number, Round: round}
-	signed := certificate.AppendSignedBytes(nil, l.host.Genesis.Anchor.Mesh, key, set.Digest)
+	signed := certificate.AppendSignedBytes(nil, e.host.Genesis.Anchor.Mesh, key, set.Digest)
 	for index := range set.Members.All() {
 		if index >= len(epoch.Members) ||
 			!signature.Verify((*[32]byte)(&epoch.Members[index].PublicKey), signed, (*certificate.SignatureBytes)(set.GetSignature(index))) {

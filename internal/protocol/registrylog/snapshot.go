@@ -78,12 +78,12 @@ type snapshotState struct {
 }
 
 // GetSnapshotHeader describes the newest stored snapshot.
-func (l *Log) GetSnapshotHeader() SnapshotHeader { return l.snapshots.saved }
+func (e *EntryStore) GetSnapshotHeader() SnapshotHeader { return e.snapshots.saved }
 
 // loadSnapshot replaces the empty registry with the stored snapshot, if that is usable.
 // The entries remain the only source of truth, so a node without one replays them all.
-func (l *Log) loadSnapshot() {
-	h, s := l.host, &l.snapshots
+func (e *EntryStore) loadSnapshot() {
+	h, s := e.host, &e.snapshots
 	var header SnapshotHeader
 	if !h.Load(snapshotHeaderKey, &header) || header.ByteCount == 0 {
 		return
@@ -99,7 +99,7 @@ func (l *Log) loadSnapshot() {
 		h.Fail(err)
 		return
 	}
-	state, err := l.authenticateSnapshot(&header, data)
+	state, err := e.authenticateSnapshot(&header, data)
 	if err != nil {
 		h.Logger.Warn("replaying the whole registry log", "error", err)
 		s.mustEraseHeader = true
@@ -110,24 +110,24 @@ func (l *Log) loadSnapshot() {
 
 // authenticateSnapshot requires that data has the header's digest, and that it ends
 // with the hash of the entry which this store has at that index.
-func (l *Log) authenticateSnapshot(header *SnapshotHeader, data []byte) (*registry.State, error) {
+func (e *EntryStore) authenticateSnapshot(header *SnapshotHeader, data []byte) (*registry.State, error) {
 	if digest := sha256.Sum256(data); digest != header.Digest {
 		return nil, fmt.Errorf("%w: its SHA-256 is %x, expected %x", errDamagedSnapshot, digest, header.Digest)
 	}
-	state, err := registry.LoadSnapshot(l.host.Genesis, data)
+	state, err := registry.LoadSnapshot(e.host.Genesis, data)
 	if err != nil {
 		return nil, err
 	}
 	var entry StoredEntry
 	lastIndex := state.Size() - 1
-	if !l.host.Load(getEntryKey(lastIndex), &entry) || state.CheckpointAt(lastIndex).Extend(entry.Data) != state.Checkpoint() {
+	if !e.host.Load(getEntryKey(lastIndex), &entry) || state.CheckpointAt(lastIndex).Extend(entry.Data) != state.Checkpoint() {
 		return nil, fmt.Errorf("the registry snapshot does not follow from the stored entry %d", lastIndex)
 	}
 	return state, nil
 }
 
-func (l *Log) takeSnapshotIfDue(entryByteCount int) {
-	s, state := &l.snapshots, l.host.Registry
+func (e *EntryStore) takeSnapshotIfDue(entryByteCount int) {
+	s, state := &e.snapshots, e.host.Registry
 	s.entryByteCount += entryByteCount
 	if s.entryByteCount*snapshotRatio < s.lastByteCount {
 		return
@@ -138,8 +138,8 @@ func (l *Log) takeSnapshotIfDue(entryByteCount int) {
 }
 
 // saveSnapshot writes the next chunk once the previous one is durable.
-func (l *Log) saveSnapshot() {
-	h, s := l.host, &l.snapshots
+func (e *EntryStore) saveSnapshot() {
+	h, s := e.host, &e.snapshots
 	if s.unsaved == nil || h.GetDurableEnd() < s.chunkEnd {
 		return
 	}

@@ -37,7 +37,7 @@ func (l *Log) IsUnchecked() bool {
 func (l *Log) Approve(signed authority.Signed) error {
 	state := l.host.Registry
 	var approval registry.LogApproval
-	if _, err := l.host.Genesis.Anchor.OpenCurrent(l.GetAuthorityChain(), signed, &approval); err != nil {
+	if _, err := l.host.Genesis.Anchor.OpenCurrent(l.Members.GetAuthorityChain(), signed, &approval); err != nil {
 		return err
 	}
 	if approval.Size > state.Size() || state.CheckpointAt(approval.Size) != approval.Checkpoint {
@@ -70,17 +70,7 @@ func (l *Log) HasUncheckedEntries(intactSize uint64) bool {
 	return l.IsUnchecked() && l.host.Registry.Size() > intactSize
 }
 
-// RefuteLastEntry calls done if a majority read of the registry group shows that the log's last entry is not chosen.
-func (l *Log) RefuteLastEntry(done func()) {
-	size := l.host.Registry.Size()
-	l.Sync(func(err error) {
-		if err == nil && l.sync.maxChosenSize < size {
-			done()
-		}
-	})
-}
-
 // RejectUncheckedEntries sets the store aside, because the longest log of an intact peer has only intactSize entries.
 func (l *Log) RejectUncheckedEntries(intactSize uint64) {
-	l.failAsObsolete(fmt.Errorf("the disk is stale and has %d registry entries, but no intact peer has more than %d", l.host.Registry.Size(), intactSize), 0)
+	l.Entries.failAsObsolete(fmt.Errorf("the disk is stale and has %d registry entries, but no intact peer has more than %d", l.host.Registry.Size(), intactSize), 0)
 }

@@ -20,28 +20,28 @@ type successorState struct {
 }
 
 // eraseSuccessor must precede the write of the entry that extends the log to end.
-func (l *Log) eraseSuccessor(end registry.Checkpoint) {
-	h, next := l.host, new(StoredEntry)
+func (e *EntryStore) eraseSuccessor(end registry.Checkpoint) {
+	h, next := e.host, new(StoredEntry)
 	key := getEntryKey(end.Size)
-	l.successor.data = nil
+	e.successor.data = nil
 	if h.Load(key, next) && next.PreviousHead == end.Head {
-		l.successor.data = next.Data
+		e.successor.data = next.Data
 		h.Put(key, 0, &erasedEntry)
 	}
 }
 
 // appendSuccessors extends the log as the start would have without the damage. It does so only in
 // a recovery before any restore order, so that a restore compares the whole of this log.
-func (l *Log) appendSuccessors() {
-	for h := l.host; l.successor.data != nil && !h.Active && !l.isRestorePending() && h.Err() == nil; {
-		l.appendEntry(l.successor.data)
+func (e *EntryStore) appendSuccessors() {
+	for h := e.host; e.successor.data != nil && !h.Active && !h.IsRestorePending() && h.Err() == nil; {
+		e.appendEntry(e.successor.data)
 	}
 }
 
 // isOlderThanRestore reports whether the next entry was written before the restore at restoreIndex. An
 // earlier release has then salvaged the store, and the restore has abandoned that entry.
-func (l *Log) isOlderThanRestore(restoreIndex uint64) bool {
-	h := l.host
+func (e *EntryStore) isOlderThanRestore(restoreIndex uint64) bool {
+	h := e.host
 	isOlder, err := h.Store.IsWrittenBefore(getEntryKey(h.Registry.Size()), getEntryKey(restoreIndex))
 	if err != nil {
 		h.Fail(fmt.Errorf("find registry log entry %d: %w", h.Registry.Size(), err))

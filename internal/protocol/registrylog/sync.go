@@ -10,8 +10,11 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
-// syncState coalesces majority reads of the log's size into numbered rounds.
-type syncState struct {
+// Syncer coalesces majority reads of the log's size into numbered rounds.
+type Syncer struct {
+	host    *host.Host
+	waiters *waiterList
+
 	requestedRound, startedRound, finishedRound uint64
 	// requestedUntil is at least the deadline of every caller.
 	requestedUntil      time.Time
@@ -33,21 +36,21 @@ type syncState struct {
 
 // Sync calls done once the local log holds every entry that was chosen before
 // this call, or with host.ErrUnavailable.
-func (l *Log) Sync(done func(error)) { l.syncWithTimeout(l.sync.latency.getTimeout(), done) }
+func (s *Syncer) Sync(done func(error)) { s.syncWithTimeout(s.latency.getTimeout(), done) }
 
 // SyncEvidence is SyncComplete with the timeout of Sync.
-func (l *Log) SyncEvidence(done func(error)) { l.Sync(l.wrapWithRestoreCheck(done)) }
+func (s *Syncer) SyncEvidence(done func(error)) { s.Sync(s.wrapWithRestoreCheck(done)) }
 
 // SyncComplete is Sync for a reader that reports what the log lacks, with a timeout of at most
 // syncTimeout. It also fails during a restore of the registry group, which replays lost
 // epochs and imports lost proofs before its entry.
-func (l *Log) SyncComplete(timeout time.Duration, done func(error)) {
-	l.syncWithTimeout(min(timeout, syncTimeout), l.wrapWithRestoreCheck(done))
+func (s *Syncer) SyncComplete(timeout time.Duration, done func(error)) {
+	s.syncWithTimeout(min(timeout, syncTimeout), s.wrapWithRestoreCheck(done))
 }
 
-func (l *Log) wrapWithRestoreCheck(done func(error)) func(error) {
+func (s *Syncer) wrapWithRestoreCheck(done func(error)) func(error) {
 	return func(err error) {
-		if restoreID := l.sync.restoreID; err == nil && l.host.Registry.GetRestoreID(topology.RegistryGroup) < restoreID {
+		if restoreID := s.restoreID; err == nil && s.host.Registry.GetRestoreID(topology.RegistryGroup) < restoreID {
 			err = fmt.Errorf("%w: restore %d of the registry group has not finished, so epochs and evidence may be missing", host.ErrUnavailable, restoreID)
 		}
 		done(err)
@@ -55,23 +58,23 @@ func (l *Log) wrapWithRestoreCheck(done func(error)) func(error) {
 }
 
 // syncWithTimeout is Sync, and fails after timeout.
-func (l *Log) syncWithTimeout(timeout time.Duration, done func(error)) {
+func (s *Syncer) syncWithTimeout(timeout time.Duration, done func(error)) {
 	// A round that has already started may miss an entry chosen since.
-	round := l.sync.startedRound + 1
-	l.sync.requestedRound = round
-	if until := l.host.Now.Add(l.sync.latency.getTimeout()); until.After(l.sync.requestedUntil) {
-		l.sync.requestedUntil = until
+	round := s.startedRound + 1
+	s.requestedRound = round
+	if until := s.host.Now.Add(s.latency.getTimeout()); until.After(s.requestedUntil) {
+		s.requestedUntil = until
 	}
-	l.addWaiter(&waiter{
+	s.waiters.addWaiter(&waiter{
 		subject:  "a majority of the registry group",
-		deadline: l.host.Now.Add(timeout),
-		poll:     func() (bool, error) { return l.sync.finishedRound >= round, nil },
+		deadline: s.host.Now.Add(timeout),
+		poll:     func() (bool, error) { return s.finishedRound >= round, nil },
 		done:     done,
 	})
 }
 
-func (l *Log) driveSync() {
-	h, s := l.host, &l.sync
+func (s *Syncer) driveSync() {
+	h := s.host
 	if s.requestedRound == s.finishedRound {
 		return
 	}
@@ -82,10 +85,10 @@ func (l *Log) driveSync() {
 	if s.request != nil && s.requestedRound > s.startedRound && h.IsDue(s.since.Add(s.latency.getTimeout())) {
 		s.request = nil // The round's callers have timed out, and later ones need a new round.
 	}
-	l.countSyncReplies()
+	s.countSyncReplies()
 	if s.request != nil && s.tally.GetValid().Count() >= h.Layout.Majority() {
 		s.request, s.finishedRound = nil, s.startedRound
-		l.pollWaiters()
+		s.waiters.pollWaiters()
 	}
 	if s.request == nil && s.requestedRound > s.startedRound && h.IsDue(s.nextStart) {
 		s.startedRound++
@@ -98,33 +101,22 @@ func (l *Log) driveSync() {
 	}
 	if s.request != nil && h.IsDue(s.nextSend) {
 		// Ask every owner again: a new reply also brings an awaited entry.
-		s.nextSend = h.GetResendTime(s.since, resendInterval)
+		s.nextSend = h.GetResendTime(s.since, syncResendInterval)
 		h.Broadcast(topology.RegistryGroup, 0, s.request)
 	}
 }
 
-func (l *Log) handleSync(from host.Peer, m *wire.Sync) {
-	h := l.host
-	if l.isAcceptor() {
-		h.SendWhenDurable(from, &wire.SyncReply{
-			Dependency: h.DependOn(h.Registry.Size()), ID: m.ID, Vector: *h.Vector, HasValue: l.advanceAcceptor().HasValue(),
-			RestoreID: *h.RestoreID,
-		})
+func (s *Syncer) handleSyncReply(from host.Peer, m *wire.SyncReply) {
+	s.latency.addReply(m.ID, s.host.Layout.Slot(from.Node), s.host.Layout.Majority(), s.host.Now)
+	if s.request != nil && m.ID == s.request.ID {
+		s.countSyncReplies()
+		s.uncounted[s.host.Layout.Slot(from.Node)], s.restoreID = m, max(s.restoreID, m.RestoreID)
 	}
 }
 
-func (l *Log) handleSyncReply(from host.Peer, m *wire.SyncReply) {
-	l.sync.latency.addReply(m.ID, l.host.Layout.Slot(from.Node), l.host.Layout.Majority(), l.host.Now)
-	if s := &l.sync; s.request != nil && m.ID == s.request.ID {
-		l.countSyncReplies()
-		s.uncounted[l.host.Layout.Slot(from.Node)], s.restoreID = m, max(s.restoreID, m.RestoreID)
-	}
-}
-
-func (l *Log) countSyncReplies() {
-	s := &l.sync
+func (s *Syncer) countSyncReplies() {
 	for slot, reply := range s.uncounted {
-		if reply != nil && (!reply.HasValue || reply.Checkpoint.Size < l.host.Registry.Size()) {
+		if reply != nil && (!reply.HasValue || reply.Checkpoint.Size < s.host.Registry.Size()) {
 			s.tally.Add(slot, &reply.Vector)
 			s.uncounted[slot], s.maxChosenSize = nil, max(s.maxChosenSize, reply.Checkpoint.Size)
 			if reply.HasValue {
@@ -132,4 +124,14 @@ func (l *Log) countSyncReplies() {
 			}
 		}
 	}
+}
+
+// RefuteLastEntry calls done if a majority read of the registry group shows that the log's last entry is not chosen.
+func (s *Syncer) RefuteLastEntry(done func()) {
+	size := s.host.Registry.Size()
+	s.Sync(func(err error) {
+		if err == nil && s.maxChosenSize < size {
+			done()
+		}
+	})
 }

@@ -39,24 +39,22 @@ type tailState struct {
 }
 
 // withholdTail loads the registry again, up to the last restore, if the log that it has now may end with abandoned entries.
-func (l *Log) withholdTail() {
-	h, last := l.host, new(StoredEntry)
+func (e *EntryStore) withholdTail() {
+	h, last := e.host, new(StoredEntry)
 	log, restoreID := h.Registry, h.Registry.GetRestoreID(topology.RegistryGroup)
-	if restoreID == 0 || l.successor.mustErase || !h.Store.MayHaveBeenSalvaged() || !h.Load(getEntryKey(log.Size()-1), last) || last.isLinked() {
+	if restoreID == 0 || e.successor.mustErase || !h.Store.MayHaveBeenSalvaged() || !h.Load(getEntryKey(log.Size()-1), last) || last.isLinked() {
 		return
 	}
-	if l.acceptor.Index > log.Size() {
-		l.advanceAcceptor() // The register is for an entry behind a lost one.
-	}
-	h.Registry, l.snapshots = registry.NewState(h.Genesis), snapshotState{mustEraseHeader: true}
-	l.recentEntries, l.unsavedPlacements = nil, nil
+	register := e.acceptor.Suspend()
+	h.Registry, e.snapshots = registry.NewState(h.Genesis), snapshotState{mustEraseHeader: true}
+	e.recentEntries, e.unsavedPlacements = nil, nil
 	for entry := new(StoredEntry); h.Registry.GetRestoreID(topology.RegistryGroup) != restoreID && h.Load(getEntryKey(h.Registry.Size()), entry); {
-		l.replayEntry(entry.Data)
+		e.replayEntry(entry.Data)
 	}
 	if h.Registry.Size() < log.Size() {
-		l.tail = tailState{log: log, acceptor: l.acceptor}
-		l.tail.votedSizes[h.Slot] = max(h.Registry.Size(), l.tail.getVotedSize())
-		l.tail.votedEnd = log.CheckpointAt(l.tail.votedSizes[h.Slot])
+		e.tail = tailState{log: log, acceptor: register}
+		e.tail.votedSizes[h.Slot] = max(h.Registry.Size(), e.tail.getVotedSize())
+		e.tail.votedEnd = log.CheckpointAt(e.tail.votedSizes[h.Slot])
 	}
 }
 
@@ -72,20 +70,23 @@ func (s *tailState) hasPrefix(prefix registry.Checkpoint) bool {
 	return prefix.Size <= s.log.Size() && s.log.CheckpointAt(prefix.Size) == prefix
 }
 
+// getVotedEnd returns what this node gossips about its withheld entries.
+func (e *EntryStore) getVotedEnd() registry.Checkpoint { return e.tail.votedEnd }
+
 // HasWithheldTail reports whether the registry may lack entries that this disk has acknowledged.
-func (l *Log) HasWithheldTail() bool { return l.tail.log != nil }
+func (e *EntryStore) HasWithheldTail() bool { return e.tail.log != nil }
 
 // IsTailUnconfirmable reports whether every owner and the registry group have gossiped, and none can confirm or refute the withheld entries.
-func (l *Log) IsTailUnconfirmable() bool {
-	h, s := l.host, &l.tail
-	return l.HasWithheldTail() && s.answered.Count() == h.Layout.Replicas-1 && slices.Max(s.logSizes[:]) <= h.Registry.Size() &&
+func (e *EntryStore) IsTailUnconfirmable() bool {
+	h, s := e.host, &e.tail
+	return e.HasWithheldTail() && s.answered.Count() == h.Layout.Replicas-1 && slices.Max(s.logSizes[:]) <= h.Registry.Size() &&
 		(h.Group == topology.RegistryGroup || s.registryAnswered.Count() >= h.Layout.Majority())
 }
 
 // compareTail appends the withheld entries that m, from sender, confirms.
-func (l *Log) compareTail(sender topology.NodeID, m *wire.Gossip) {
-	h, s := l.host, &l.tail
-	if !l.HasWithheldTail() || sender == h.ID {
+func (e *EntryStore) compareTail(sender topology.NodeID, m *wire.Gossip) {
+	h, s := e.host, &e.tail
+	if !e.HasWithheldTail() || sender == h.ID {
 		return
 	}
 	switch slot := h.Layout.Slot(sender); h.Layout.Group(sender) {
@@ -100,53 +101,54 @@ func (l *Log) compareTail(sender topology.NodeID, m *wire.Gossip) {
 		}
 	}
 	if m.Checkpoint == s.log.Checkpoint() {
-		l.appendTail(m.Checkpoint.Size)
+		e.appendTail(m.Checkpoint.Size)
 	}
-	l.appendVotedTail()
+	e.appendVotedTail()
 }
 
 // appendVotedTail covers a registry group whose stores have all written so much that they look salvaged.
-func (l *Log) appendVotedTail() {
-	if h, sizes := l.host, l.tail.votedSizes; h.Group == topology.RegistryGroup {
+func (e *EntryStore) appendVotedTail() {
+	if h, sizes := e.host, e.tail.votedSizes; h.Group == topology.RegistryGroup {
 		slices.Sort(sizes[:])
-		l.appendTail(sizes[len(sizes)-h.Layout.Majority()])
+		e.appendTail(sizes[len(sizes)-h.Layout.Majority()])
 	}
 }
 
 // appendTail appends withheld entries until the log has size entries.
-func (l *Log) appendTail(size uint64) {
-	h := l.host
+func (e *EntryStore) appendTail(size uint64) {
+	h := e.host
 	for entry := new(StoredEntry); h.Registry.Size() < size && h.Load(getEntryKey(h.Registry.Size()), entry) && h.Err() == nil; {
-		l.appendEntry(entry.Data)
+		e.appendEntry(entry.Data)
 	}
 }
 
 // matchTail precedes the application of data, the next chosen entry. It reports whether the store has that entry, and more withheld ones
 // after it. The entry must then keep format 1, because a start takes the first entry of format 2 as the end of the doubt.
-func (l *Log) matchTail(data []byte) (isStored bool) {
-	h, withheld := l.host, new(StoredEntry)
+func (e *EntryStore) matchTail(data []byte) (isStored bool) {
+	h, withheld := e.host, new(StoredEntry)
 	switch {
-	case !l.HasWithheldTail():
+	case !e.HasWithheldTail():
 	case !h.Load(getEntryKey(h.Registry.Size()), withheld) || !bytes.Equal(withheld.Data, data):
-		l.abandonTail()
-	case h.Registry.Size()+1 < l.tail.log.Size():
+		e.abandonTail()
+	case h.Registry.Size()+1 < e.tail.log.Size():
 		return true
 	default:
-		l.acceptor, l.tail = l.tail.acceptor, tailState{}
+		e.acceptor.Reinstate(e.tail.acceptor)
+		e.tail = tailState{}
 	}
 	return false
 }
 
 // abandonTail treats the withheld entries as lost in a salvage: their proofs are passed on, and the records of their epochs are orphans.
-func (l *Log) abandonTail() {
-	h, last := l.host, new(StoredEntry)
-	if !l.HasWithheldTail() {
+func (e *EntryStore) abandonTail() {
+	h, last := e.host, new(StoredEntry)
+	if !e.HasWithheldTail() {
 		return
 	}
-	h.Logger.Warn("dropping registry entries that a restore has abandoned", "first", h.Registry.Size(), "end", l.tail.log.Size())
-	l.tail, l.salvage.orphans = tailState{}, nil
-	l.scanSalvagedStore()
-	l.saveScanResults()
+	h.Logger.Warn("dropping registry entries that a restore has abandoned", "first", h.Registry.Size(), "end", e.tail.log.Size())
+	e.tail, e.salvage.orphans = tailState{}, nil
+	e.scanSalvagedStore()
+	e.saveScanResults()
 	if index := h.Registry.Size() - 1; h.Load(getEntryKey(index), last) {
 		h.Put(getEntryKey(index), 0, &StoredEntry{PreviousHead: h.Registry.CheckpointAt(index).Head, Data: last.Data})
 	}

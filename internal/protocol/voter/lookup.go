@@ -65,7 +65,7 @@ func (v *Voter) handleLookup(session Session, m *clientwire.Lookup) {
 
 func (v *Voter) newLookupReply(m *clientwire.Lookup) *clientwire.LookupReply {
 	reply := &clientwire.LookupReply{
-		ID: m.ID, Replicas: v.host.Genesis.Replicas, AddressBookVersion: v.log.GetAddressBook().Version,
+		ID: m.ID, Replicas: v.host.Genesis.Replicas, AddressBookVersion: v.log.Members.GetAddressBook().Version,
 		EpochCount: v.host.Registry.EpochCount(),
 	}
 	if m.IncludeMeshName {
@@ -75,9 +75,9 @@ func (v *Voter) newLookupReply(m *clientwire.Lookup) *clientwire.LookupReply {
 }
 
 func (v *Voter) buildPage(m *clientwire.Lookup) *clientwire.LookupReply {
-	reply, book := v.newLookupReply(m), v.log.GetAddressBook()
+	reply, book := v.newLookupReply(m), v.log.Members.GetAddressBook()
 	// A peer's revocation does not raise the version.
-	if book.Version > m.AddressBookVersion || book.Version == m.AddressBookVersion && v.log.HasPeerRevocations() {
+	if book.Version > m.AddressBookVersion || book.Version == m.AddressBookVersion && v.log.Members.HasPeerRevocations() {
 		reply.Nodes = ListKnownNodes(v.log, book.ListMembers())
 	}
 	reply.NextEpochID = reply.EpochCount
@@ -100,8 +100,8 @@ func getPlacement(epoch *registry.Epoch) clientwire.Placement {
 // ListKnownNodes returns those of ids that the address book of log has, with the revocations that log has from peers' books.
 func ListKnownNodes(log *registrylog.Log, ids []topology.NodeID) (nodes []clientwire.Node) {
 	for _, id := range ids {
-		if address := log.GetAddressBook().Find(id); address != nil {
-			nodes = append(nodes, clientwire.Node{ID: id, Endpoint: address.API, MinKeyGeneration: log.GetBookKeys(id).MinGeneration})
+		if address := log.Members.GetAddressBook().Find(id); address != nil {
+			nodes = append(nodes, clientwire.Node{ID: id, Endpoint: address.API, MinKeyGeneration: log.Members.GetBookKeys(id).MinGeneration})
 		}
 	}
 	return nodes

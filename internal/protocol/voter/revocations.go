@@ -32,7 +32,7 @@ func sendLookupReply(session Session, reply *clientwire.LookupReply) {
 func (v *Voter) announceRevocations(session Session) {
 	h, sent := v.host, session.GetSentRevocations()
 	for slot := range h.Layout.Replicas {
-		if node := h.Layout.Owner(h.Group, slot); v.log.GetBookKeys(node).MinGeneration > sent.minGenerations[node] {
+		if node := h.Layout.Owner(h.Group, slot); v.log.Members.GetBookKeys(node).MinGeneration > sent.minGenerations[node] {
 			reply := v.newLookupReply(&clientwire.Lookup{ID: clientwire.AnnouncementID})
 			reply.Nodes = ListKnownNodes(v.log, h.Layout.ListOwners(h.Group))
 			sendLookupReply(session, reply)

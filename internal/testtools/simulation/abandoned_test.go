@@ -44,7 +44,7 @@ func TestEntriesBehindDamageDoNotReturnAfterRestore(t *testing.T) {
 				s.expectLogSize(survivor, size)
 
 				var epochs []uint64
-				err := survivor.getProcess().verifier.Log.NewPlacementReader(0).VisitPlacements(func(placement registry.Placement) bool {
+				err := survivor.getProcess().verifier.Log.Entries.NewPlacementReader(0).VisitPlacements(func(placement registry.Placement) bool {
 					epochs = append(epochs, placement.Epoch)
 					return true
 				})
@@ -103,7 +103,7 @@ func TestProofsOutliveStoreThatIsSetAside(t *testing.T) {
 		s.nodes[2].restartFrom(abandoned[2])
 		s.waitForRecovery(s.nodes[2])
 		s.restartSequentially(s.nodes[2])
-		if count := len(s.nodes[2].getProcess().verifier.Log.ListUnloggedProofs()); count != 3 {
+		if count := len(s.nodes[2].getProcess().verifier.Log.Proofs.ListUnloggedProofs()); count != 3 {
 			reportViolation("evidence", "the new store has %d proofs, expected 3", count)
 		}
 		s.stopFaults()
@@ -130,7 +130,7 @@ func TestProofsBehindDamagedProofAreLoaded(t *testing.T) {
 		n.restartFrom(salvaged)
 		s.runFor(shortWait)
 		n.restartProcess()
-		if count := len(n.getProcess().verifier.Log.ListUnloggedProofs()); count < 2 {
+		if count := len(n.getProcess().verifier.Log.Proofs.ListUnloggedProofs()); count < 2 {
 			reportViolation("evidence", "%s has %d of 3 proofs after the loss of one", n.id, count)
 		}
 	})

@@ -69,10 +69,10 @@ func (m *mesh) placeAllNodes() {
 
 // findAddressedProcess returns the process that sender's address book leads to, or nil.
 func (n *node) findAddressedProcess(sender *process) *process {
-	if !sender.verifier.Log.GetAddressBook().Has(n.id) {
+	if !sender.verifier.Log.Members.GetAddressBook().Has(n.id) {
 		return nil
 	}
-	return n.findProcessAt(sender.verifier.Log.GetAddressBook().Find(n.id).Peer, int(n.routes>>n.mesh.getIndex(sender.node.id)&1))
+	return n.findProcessAt(sender.verifier.Log.Members.GetAddressBook().Find(n.id).Peer, int(n.routes>>n.mesh.getIndex(sender.node.id)&1))
 }
 
 // findProcessAt returns a process that listens at address, or nil. Of two, choice selects one.
@@ -100,7 +100,7 @@ func (n *node) switchOffIsolatedCopy() {
 		if len(n.disks) == 1 || d.process == nil || d.address == n.address && (d == n.current || d.process == n.findAddressedProcess(d.process)) {
 			continue
 		}
-		known := d.process.verifier.Log.GetAddressBook()
+		known := d.process.verifier.Log.Members.GetAddressBook()
 		if n.mesh.countOwners(n.group, func(peer *node) bool {
 			return peer != n && known.Has(peer.id) && known.Find(peer.id).Peer == peer.address
 		}) == 0 {
@@ -212,7 +212,7 @@ func (g *faultGenerator) publishAddressBook(signed authority.Signed) {
 
 func (p *process) installAddressBook(signed authority.Signed) {
 	p.runEvent(func() {
-		if err := p.verifier.Log.InstallAddressBook(signed); err != nil {
+		if err := p.verifier.Log.Members.InstallAddressBook(signed); err != nil {
 			reportViolation("the address book", "%s rejected version %d: %v", p, p.mesh.addressBook.Version, err)
 		}
 	})
@@ -227,7 +227,7 @@ func (m *mesh) commitAddressBook(version uint64) {
 	findProcess := func(n *node) *process { return n.findProcessAt(n.address, int(n.routes&1)) }
 	hasBook := func(n *node) bool {
 		p := findProcess(n)
-		return p != nil && p.verifier.Log.GetAddressBook().Version >= version
+		return p != nil && p.verifier.Log.Members.GetAddressBook().Version >= version
 	}
 	for _, n := range m.getOwners(topology.RegistryGroup) {
 		if m.countOwners(topology.RegistryGroup, hasBook) >= m.layout.Majority() {

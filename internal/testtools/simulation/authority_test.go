@@ -48,7 +48,7 @@ func (s *scenario) expectOldKeysRejected(p *process) {
 	for _, signer := range []authority.Signer{meshAuthority, enrolledAuthority} {
 		results := map[string]error{"update": *p.proposeAs(signer, buildScenarioEpoch(2))}
 		p.runEvent(func() {
-			results["address book"] = p.verifier.Log.InstallAddressBook(s.signBookAs(signer, topology.GetFirstVersion(len(signer.Chain))+9))
+			results["address book"] = p.verifier.Log.Members.InstallAddressBook(s.signBookAs(signer, topology.GetFirstVersion(len(signer.Chain))+9))
 			results["log approval"] = p.verifier.Log.Approve(signer.Sign(&registry.LogApproval{Checkpoint: p.verifier.Registry.Checkpoint()}))
 			order := registry.RestoreOrder{Restore: registry.Restore{ID: 1, Group: p.verifier.Group}, BootIDs: []uint64{uint64(p.verifier.Recovery.GetStatus().Boot)}}
 			results["restore order"] = p.verifier.Recovery.BeginRestore(signer.Sign(&order))
@@ -104,10 +104,10 @@ func TestOldKeyCannotOutrankTheNewAddressBook(t *testing.T) {
 	runScenario(t, 5, 1, func(s *scenario) {
 		p, expected := s.nodes[0].getProcess(), topology.GetFirstVersion(2)
 		for _, version := range []uint64{expected - 1, expected + 1} {
-			p.runEvent(func() { _ = p.verifier.Log.InstallAddressBook(s.signBookAs(enrolledAuthority, version)) })
+			p.runEvent(func() { _ = p.verifier.Log.Members.InstallAddressBook(s.signBookAs(enrolledAuthority, version)) })
 		}
 		s.installAddressBook(s.signBookAs(rotatedAuthority, expected), s.nodes[4])
-		if actual := p.verifier.Log.GetAddressBook().Version; actual != expected {
+		if actual := p.verifier.Log.Members.GetAddressBook().Version; actual != expected {
 			reportViolation("rotation", "%s has address book version %d, expected %d", p, actual, expected)
 		}
 	})

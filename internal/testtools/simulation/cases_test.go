@@ -52,7 +52,7 @@ func TestOppositeOrdersGiveOneProof(t *testing.T) {
 			for _, next := range order {
 				s.expectVerdict(owner.getProcess().submit(next), certificate.VerdictHold)
 			}
-			s.expectCanonicalProofs(owner.getProcess().verifier.Log.ListUnloggedProofs()...)
+			s.expectCanonicalProofs(owner.getProcess().verifier.Log.Proofs.ListUnloggedProofs()...)
 		}
 		s.repairMesh()
 		s.expectQuarantined(selectSigners(5, 7))

@@ -139,7 +139,7 @@ func (s *scenario) acceptValueAtFirstNode() {
 	proposals := s.dropPackets(hasType[*wire.Proposal], matchReceiver(s.nodes[1:]...))
 	s.proposeValue(n.getProcess(), "rehearsed")
 	s.runFor(shortWait)
-	if register := n.getProcess().verifier.Log.GetAcceptorState(); !register.HasValue() {
+	if register := n.getProcess().verifier.Log.Acceptor.GetState(); !register.HasValue() {
 		s.t.Fatal("node-0 has no accepted value, so the scenario did not reach its situation")
 	}
 	n.crash()

@@ -60,7 +60,7 @@ func TestMajorityReadAdaptsToASlowNetwork(t *testing.T) {
 		}
 		var results []error
 		for range 3 {
-			reader.runEvent(func() { reader.verifier.Log.SyncEvidence(func(err error) { results = append(results, err) }) })
+			reader.runEvent(func() { reader.verifier.Log.Syncer.SyncEvidence(func(err error) { results = append(results, err) }) })
 			s.runFor(2 * roundTrip)
 		}
 		if len(results) != 3 || results[1] != nil || results[2] != nil {

@@ -23,14 +23,14 @@ func TestInterruptedEnrollmentAcceptsTheCurrentBookInAnotherFormat(t *testing.T)
 		s.logGeneration(enrolledAuthority)
 		p := s.nodes[0].getProcess()
 		p.runEvent(func() {
-			if err := p.verifier.Log.InstallAddressBook(meshAuthority.Sign(&book)); err != nil {
+			if err := p.verifier.Log.Members.InstallAddressBook(meshAuthority.Sign(&book)); err != nil {
 				reportViolation("rotation", "%s rejected its own address book: %v", p, err)
 			}
 			later, moved := book, topology.AddressBook{Version: book.Version, Nodes: slices.Clone(book.Nodes)}
 			later.Version++
 			moved.Nodes[1].Peer = "elsewhere:1"
 			for _, other := range []topology.AddressBook{later, moved} {
-				if err := p.verifier.Log.InstallAddressBook(meshAuthority.Sign(&other)); !errors.Is(err, authority.ErrSuperseded) {
+				if err := p.verifier.Log.Members.InstallAddressBook(meshAuthority.Sign(&other)); !errors.Is(err, authority.ErrSuperseded) {
 					reportViolation("rotation", "%s answered another book of the first key with %v, expected a rejection", p, err)
 				}
 			}

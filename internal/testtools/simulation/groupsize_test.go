@@ -46,7 +46,7 @@ func TestCertifiedGroupSizeOutranksLyingSeeds(t *testing.T) {
 func (s *scenario) addServiceWithoutLookups(replicas int) *service {
 	client := s.startService("a service without lookups", collector.NewDirectory(nil, replicas), false)
 	client.collector = collector.New(collector.Config{Directory: client.directory, Environment: client, Random: rand.New(rand.NewPCG(1, 2))})
-	book := s.nodes[0].getProcess().verifier.Log.GetAddressBook()
+	book := s.nodes[0].getProcess().verifier.Log.Members.GetAddressBook()
 	client.directory.SetNodes(book.Version, voter.ListKnownNodes(s.nodes[0].getProcess().verifier.Log, book.ListMembers()))
 	return client
 }

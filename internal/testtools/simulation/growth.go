@@ -87,7 +87,7 @@ func (m *mesh) pollGrowth() bool {
 	for _, n := range m.nodes {
 		p := n.findProcessAt(n.address, int(n.routes&1))
 		if p != nil && p.isRunning() && !p.isPaused && p.verifier.Replica.IsServing() && !p.verifier.Recovery.IsGrowthRecoveryDue() &&
-			p.verifier.Log.GetAddressBook().Version == g.version {
+			p.verifier.Log.Members.GetAddressBook().Version == g.version {
 			g.completed[n] = true
 		}
 	}

@@ -137,7 +137,7 @@ func (k *checker) checkLogDurability(group topology.GroupID) {
 		}
 	}
 	if size := k.log.Size(); group == topology.RegistryGroup && size > 0 && k.hasMajority(group, func(p *process) bool {
-		register := p.verifier.Log.GetAcceptorState()
+		register := p.verifier.Log.Acceptor.GetState()
 		isUnknown := register.HasValue() && len(register.Value) == 0 // A proposer counts it for every value.
 		return register.Index < size-1 || register.Index == size-1 && !isUnknown && !hasEntryAt(k.log, size-1, register.Value)
 	}) {
@@ -170,7 +170,7 @@ func (k *checker) checkSettled() error {
 			return fmt.Errorf("%s has yet to learn the outcome of a read from a failing disk", n.id)
 		}
 		log := n.findVoter().verifier.Log
-		if register := log.GetAcceptorState(); register.HasValue() || len(log.ListUnloggedProofs()) > 0 {
+		if register := log.Acceptor.GetState(); register.HasValue() || len(log.Proofs.ListUnloggedProofs()) > 0 {
 			return fmt.Errorf("%s has a proposal or a proof that is not in the log", n.id)
 		}
 	}

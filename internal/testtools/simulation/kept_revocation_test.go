@@ -10,8 +10,8 @@ import (
 )
 
 func (s *scenario) expectRevocation(n *node, revoked topology.NodeID, isExpected bool) {
-	if p := n.getProcess(); p.verifier.Log.GetKeys(revoked).IsRevoked(0) != isExpected {
-		reportViolation("revocation", "%s has the keys %+v for %s, expected a revocation to be %t", p, p.verifier.Log.GetKeys(revoked), revoked, isExpected)
+	if p := n.getProcess(); p.verifier.Log.Members.GetKeys(revoked).IsRevoked(0) != isExpected {
+		reportViolation("revocation", "%s has the keys %+v for %s, expected a revocation to be %t", p, p.verifier.Log.Members.GetKeys(revoked), revoked, isExpected)
 	}
 }
 
@@ -71,7 +71,7 @@ func TestFencedNodeKeepsItsRevocationsAndConfirmsNoFurtherOne(t *testing.T) {
 		for range 2 {
 			p := s.nodes[0].getProcess()
 			p.runEvent(func() {
-				if p.verifier.Log.InstallAddressBook(meshAuthority.Sign(&late)) == nil {
+				if p.verifier.Log.Members.InstallAddressBook(meshAuthority.Sign(&late)) == nil {
 					reportViolation("revocation", "%s confirmed a revocation after the fence of a rotation", p)
 				}
 			})
@@ -94,7 +94,7 @@ func TestNodeConfirmsNoEarlierBookWhoseRevocationItLacks(t *testing.T) {
 		s.installAddressBook(s.signAddressBook(), s.nodes...)
 		p := s.nodes[0].getProcess()
 		p.runEvent(func() {
-			if p.verifier.Log.InstallAddressBook(meshAuthority.Sign(&earlier)) == nil {
+			if p.verifier.Log.Members.InstallAddressBook(meshAuthority.Sign(&earlier)) == nil {
 				reportViolation("revocation", "%s confirmed a revocation that it has not stored", p)
 			}
 		})

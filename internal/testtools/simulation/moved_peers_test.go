@@ -36,7 +36,7 @@ func TestCopyOfTheMeshDisplacesNoRunningNode(t *testing.T) {
 		s.dropPackets(matchReceiver(s.nodes[1]), func(p *packet) bool { return p.from == stray })
 		s.runFor(20 * time.Second)
 		for _, n := range s.nodes[2:] {
-			if log := n.getProcess().verifier.Log; log.GetAddressBook().Version != s.addressBook.Version || !log.MayLackAddressBook() {
+			if log := n.getProcess().verifier.Log; log.Members.GetAddressBook().Version != s.addressBook.Version || !log.Members.MayLackAddressBook() {
 				reportViolation("the address book", "%s has taken the book of a copy, or has not heard of it", n.id)
 			}
 		}

@@ -18,7 +18,7 @@ func TestBookOfAnOldAdminDirectoryUndoesNoRevocation(t *testing.T) {
 		s.installAddressBook(s.nodes[4].revokeKeys(), s.nodes[:4]...)
 		p := s.nodes[0].getProcess()
 		p.runEvent(func() {
-			if p.verifier.Log.InstallAddressBook(meshAuthority.Sign(&outdated)) == nil || !p.verifier.Log.GetKeys(4).IsRevoked(0) {
+			if p.verifier.Log.Members.InstallAddressBook(meshAuthority.Sign(&outdated)) == nil || !p.verifier.Log.Members.GetKeys(4).IsRevoked(0) {
 				reportViolation("revocation", "%s adopted a book without the revocation of node-4", p)
 			}
 		})
@@ -41,7 +41,7 @@ func TestBookOfAnOldAdminDirectoryMovesNoAddedNode(t *testing.T) {
 		outdated := topology.AddressBook{Version: s.addressBook.Version, Nodes: change(slices.Clone(s.addressBook.Nodes))}
 		p := s.nodes[0].getProcess()
 		p.runEvent(func() {
-			if p.verifier.Log.InstallAddressBook(meshAuthority.Sign(&outdated)) == nil {
+			if p.verifier.Log.Members.InstallAddressBook(meshAuthority.Sign(&outdated)) == nil {
 				t.Errorf("%s adopted a book that %s node-4", p, name)
 			}
 		})
@@ -55,7 +55,7 @@ func TestNodeTakesTheRevocationsOfADivergentBook(t *testing.T) {
 		p := s.nodes[0].getProcess()
 		p.runEvent(func() {
 			p.verifier.Log.Handle(host.Peer{Node: 1}, &wire.AddressBook{Signed: meshAuthority.Sign(&divergent)})
-			if !p.verifier.Log.GetKeys(4).IsRevoked(0) {
+			if !p.verifier.Log.Members.GetKeys(4).IsRevoked(0) {
 				reportViolation("revocation", "%s ignored a peer's revocation of node-4", p)
 			}
 		})
@@ -70,9 +70,9 @@ func TestNewerBookOfAnUnverifiedLinkIsForgotten(t *testing.T) {
 		p.runEvent(func() {
 			p.verifier.Log.HandleUnverified(host.Peer{Node: s.nodes[1].id}, &wire.Gossip{AddressBookVersion: s.addressBook.Version + 1})
 		})
-		isReported := p.verifier.Log.MayLackAddressBook()
+		isReported := p.verifier.Log.Members.MayLackAddressBook()
 		s.runFor(21 * time.Second)
-		if isStillReported := p.verifier.Log.MayLackAddressBook(); !isReported || isStillReported {
+		if isStillReported := p.verifier.Log.Members.MayLackAddressBook(); !isReported || isStillReported {
 			t.Errorf("MayLackAddressBook is %t at first and %t after 21 s, expected true and false", isReported, isStillReported)
 		}
 	})
@@ -90,7 +90,7 @@ func TestRunningNodesExchangeTheRevocationsOfTwoBooksOfOneVersion(t *testing.T) 
 		s.network.removeFilter(partition)
 		s.runFor(10 * longWait)
 		for _, n := range s.nodes[:4] {
-			if p := n.getProcess(); !p.verifier.Log.GetKeys(4).IsRevoked(0) {
+			if p := n.getProcess(); !p.verifier.Log.Members.GetKeys(4).IsRevoked(0) {
 				reportViolation("revocation", "%s still admits the key that its peers' book revokes", p)
 			}
 		}

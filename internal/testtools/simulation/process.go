@@ -98,7 +98,7 @@ func startProcess(n *node, d *disk) *process {
 		MemoryAnchor:      d.memoryAnchor,
 	}, p.getTime())
 	d.requiredRestoreID, d.memoryAnchor = 0, recovery.MemoryAnchor{}
-	p.snapshotSize = p.verifier.Log.GetSnapshotHeader().Checkpoint.Size
+	p.snapshotSize = p.verifier.Log.Entries.GetSnapshotHeader().Checkpoint.Size
 	p.runEvent(func() {})
 	return p
 }

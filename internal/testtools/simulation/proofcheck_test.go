@@ -33,7 +33,7 @@ func (s *scenario) declareEquivocation(signer int) certificate.Evidence {
 func (p *process) submitProofs(proofs ...certificate.Evidence) {
 	p.runEvent(func() {
 		for index := range proofs {
-			p.verifier.Log.SubmitProof(&proofs[index])
+			p.verifier.Log.Proofs.SubmitProof(&proofs[index])
 		}
 	})
 }
@@ -53,10 +53,10 @@ func TestSubmittedProofAppliesAndIsSavedBeforeItsCheck(t *testing.T) {
 		n.getProcess().submitProofs(s.declareEquivocation(1))
 		s.runFor(shortWait)
 		v := n.getProcess().verifier
-		if len(v.Log.ListVerifiedProofs(math.MaxInt)) > 0 || len(v.Registry.ListEvidence()) > 0 {
+		if len(v.Log.Proofs.ListVerifiedProofs(math.MaxInt)) > 0 || len(v.Registry.ListEvidence()) > 0 {
 			reportViolation("evidence", "a proof took full effect before its check")
 		}
-		if excluded := v.Log.GetUnlogged(v.Registry.FindEpoch(scenarioKey.Committee, scenarioKey.Epoch)); excluded != 1 {
+		if excluded := v.Log.Proofs.GetUnlogged(v.Registry.FindEpoch(scenarioKey.Committee, scenarioKey.Epoch)); excluded != 1 {
 			reportViolation("pending evidence", "the node excludes the members %b, expected the first", excluded)
 		}
 		s.maxOffloadDelay = offloadDelay
@@ -74,7 +74,7 @@ func TestInvalidSubmittedProofHasNoEffect(t *testing.T) {
 		n.restartProcess()
 		s.waitForRecovery(n)
 		s.runFor(longWait)
-		if proofs := n.getProcess().verifier.Log.ListUnloggedProofs(); len(proofs) > 0 || len(sent.held) > 0 {
+		if proofs := n.getProcess().verifier.Log.Proofs.ListUnloggedProofs(); len(proofs) > 0 || len(sent.held) > 0 {
 			reportViolation("evidence", "the node has %d proofs and sent %d messages, expected none", len(proofs), len(sent.held))
 		}
 	})

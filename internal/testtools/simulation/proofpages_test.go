@@ -26,7 +26,7 @@ func TestRecoveryCopiesPendingProofsInPages(t *testing.T) {
 		}
 		refilled.restartFrom(emptyImage)
 		s.waitForRecovery(refilled)
-		if count := len(refilled.getProcess().verifier.Log.ListUnloggedProofs()); count != x.valid.Count() {
+		if count := len(refilled.getProcess().verifier.Log.Proofs.ListUnloggedProofs()); count != x.valid.Count() {
 			reportViolation("evidence", "%s recovered with %d pending proofs, expected %d", refilled.id, count, x.valid.Count())
 		}
 	})

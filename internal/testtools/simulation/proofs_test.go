@@ -22,7 +22,7 @@ func (s *scenario) spreadUnloggedProofs() submission {
 }
 
 func (s *scenario) expectProofsAt(owner *node) {
-	if count := len(owner.getProcess().verifier.Log.ListUnloggedProofs()); count != 3 {
+	if count := len(owner.getProcess().verifier.Log.Proofs.ListUnloggedProofs()); count != 3 {
 		reportViolation("P5", "%s has %d unlogged proofs, expected the 3 that it had before", owner.id, count)
 	}
 }

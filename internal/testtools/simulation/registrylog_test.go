@@ -196,7 +196,7 @@ func TestEveryNodeRejectsDocumentsOfAnotherAuthority(t *testing.T) {
 		s.sendToAllNodes(&wire.AddressBook{Signed: forger.Sign(&topology.AddressBook{Version: 2})})
 		s.injectEntry(&registry.Entry{Updates: []authority.Signed{update}})
 		for _, n := range s.nodes {
-			if v := n.getProcess().verifier; v.Registry.EpochCount() != 1 || v.Log.GetAddressBook().Version != 1 {
+			if v := n.getProcess().verifier; v.Registry.EpochCount() != 1 || v.Log.Members.GetAddressBook().Version != 1 {
 				t.Errorf("%s applied a forged update or address book", n.id)
 			}
 		}
@@ -239,7 +239,7 @@ func TestKnownProofDoesNotValidateAnotherOfItsSigner(t *testing.T) {
 		s.dropPackets(hasType[*wire.Proofs])
 		s.expectVerdict(p.submit(s.moveToGroup(certificateX, 1)), certificate.VerdictAccept)
 		s.expectVerdict(p.submit(s.moveToGroup(certificateY, 1)), certificate.VerdictRefuse)
-		invalid := p.verifier.Log.ListUnloggedProofs()[:1]
+		invalid := p.verifier.Log.Proofs.ListUnloggedProofs()[:1]
 		invalid[0].Statements[0].Signature[0] ^= 1
 		s.injectEntry(&registry.Entry{Evidence: invalid})
 	})

@@ -33,7 +33,7 @@ func (p *process) addRehearsal() {
 
 // checkAddressBook requires that no stray copy's address book has reached p.
 func (p *process) checkAddressBook() {
-	if p.verifier.Log.GetAddressBook().Version == rehearsedVersion {
+	if p.verifier.Log.Members.GetAddressBook().Version == rehearsedVersion {
 		reportViolation("the address book", "%s has adopted the address book of a stray copy", p)
 	}
 }

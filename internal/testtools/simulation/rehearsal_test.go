@@ -58,7 +58,7 @@ func TestUnlistedGroupChangesNoRunningNode(t *testing.T) {
 				}
 			}
 		})
-		if actual := p.verifier.Log.GetAddressBook().Version; actual != version {
+		if actual := p.verifier.Log.Members.GetAddressBook().Version; actual != version {
 			reportViolation("the address book", "%s has version %d from an unlisted node, expected %d", p, actual, version)
 		}
 	})

@@ -12,13 +12,13 @@ func (s *scenario) rehearseVote() []image {
 	var votes *filter
 	rehearsed := s.rehearseOnBackup(func() {
 		votes = s.dropPackets(hasType[*wire.ProposalReply], func(p *packet) bool {
-			register := p.from.verifier.Log.GetAcceptorState()
+			register := p.from.verifier.Log.Acceptor.GetState()
 			return register.HasValue()
 		})
 		s.proposeValue(s.nodes[4].getProcess(), "rehearsed")
 		s.runFor(5 * longWait)
 		for _, n := range s.nodes {
-			if register := n.getProcess().verifier.Log.GetAcceptorState(); !register.HasValue() {
+			if register := n.getProcess().verifier.Log.Acceptor.GetState(); !register.HasValue() {
 				s.t.Fatalf("%s has no accepted value, so the scenario did not reach its situation", n.id)
 			}
 		}
@@ -48,7 +48,7 @@ func TestRehearsedVoteBecomesNoEntry(t *testing.T) {
 				}
 				s.runFor(5 * longWait)
 				for _, n := range s.nodes {
-					if register := n.getProcess().verifier.Log.GetAcceptorState(); register.HasValue() || register.Index != expectedSize {
+					if register := n.getProcess().verifier.Log.Acceptor.GetState(); register.HasValue() || register.Index != expectedSize {
 						reportViolation("restore", "%s has the register %+v, expected index %d and no value", n.id, register, expectedSize)
 					}
 				}

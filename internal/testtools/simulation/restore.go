@@ -126,7 +126,7 @@ func (m *mesh) hasAmbiguousEntry() bool {
 	holderCounts := make(map[string]int)
 	for _, n := range m.getOwners(topology.RegistryGroup) {
 		if voter := n.findVoter(); voter != nil && n != m.bound.silent {
-			if register := voter.verifier.Log.GetAcceptorState(); register.HasValue() {
+			if register := voter.verifier.Log.Acceptor.GetState(); register.HasValue() {
 				holderCounts[string(register.Value)]++
 			}
 		} else if p := n.findProcess(0); p != nil && p.isWaitingBetweenValues() && !p.deservesStatement() {

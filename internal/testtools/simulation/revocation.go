@@ -14,11 +14,11 @@ func (n *node) hasReplaced(d *disk) bool {
 
 // isKeyRevoked reports whether the process knows that its own key is revoked.
 func (p *process) isKeyRevoked() bool {
-	return p.verifier.Log.GetKeys(p.node.id).IsRevoked(p.disk.keyGeneration)
+	return p.verifier.Log.Members.GetKeys(p.node.id).IsRevoked(p.disk.keyGeneration)
 }
 
 func (p *process) checkOwnKey() {
-	if p.verifier.Active && p.verifier.Log.GetAddressBook().GetKeys(p.node.id).IsRevoked(p.disk.keyGeneration) {
+	if p.verifier.Active && p.verifier.Log.Members.GetAddressBook().GetKeys(p.node.id).IsRevoked(p.disk.keyGeneration) {
 		reportViolation("revocation", "%s is active, although its address book revokes its key", p)
 	}
 }
@@ -26,7 +26,7 @@ func (p *process) checkOwnKey() {
 // admitPeer does what the event loop does before it delivers sender's messages.
 func (p *process) admitPeer(from host.Peer, sender *process) bool {
 	isAdmitted := p.verifier.AdmitPeer(from, sender.disk.getKey(from.Node))
-	if isAdmitted && p.verifier.Log.GetAddressBook().GetKeys(from.Node).IsRevoked(sender.disk.keyGeneration) {
+	if isAdmitted && p.verifier.Log.Members.GetAddressBook().GetKeys(from.Node).IsRevoked(sender.disk.keyGeneration) {
 		reportViolation("revocation", "%s admitted %s, whose key its address book revokes", p, sender)
 	}
 	p.mesh.markIf(revokedSender, !isAdmitted)

@@ -51,7 +51,7 @@ func TestOldDiskDoesNotRestoreTrustInARevokedKey(t *testing.T) {
 		s.dropPackets(hasType[*wire.AddressBook])
 		rolledBack.restartFrom(backup)
 		s.waitForRecovery(rolledBack)
-		if p := rolledBack.getProcess(); !p.verifier.Log.GetKeys(revoked.id).IsRevoked(0) {
+		if p := rolledBack.getProcess(); !p.verifier.Log.Members.GetKeys(revoked.id).IsRevoked(0) {
 			reportViolation("revocation", "%s recovered without the revocation of %s", p, revoked.id)
 		}
 		revoked.replaceKeys(true)
@@ -64,7 +64,7 @@ func TestReplacementOfANodeRevokedByNameJoinsAColdStart(t *testing.T) {
 		s.nodes[4].crash()
 		s.nodes[0].getProcess().proposeUpdate(&registry.Update{Revocations: []string{"node-4"}})
 		s.runFor(longWait)
-		if !s.nodes[1].getProcess().verifier.Log.GetKeys(4).IsRevoked(0) {
+		if !s.nodes[1].getProcess().verifier.Log.Members.GetKeys(4).IsRevoked(0) {
 			s.t.Fatal("the registry entry did not revoke the first key of node-4")
 		}
 		for _, n := range s.nodes {

@@ -180,7 +180,7 @@ func (p *process) forward(c *call, group topology.GroupID, arrival time.Time) {
 		p.forwarder = m.startService("the forwarder of "+p.String(), collector.NewDirectory(nil, m.genesis.Replicas), false)
 		p.forwarder.host, p.forwarder.clockBase = p, p.clockBase
 	}
-	f, book := p.forwarder, p.verifier.Log.GetAddressBook()
+	f, book := p.forwarder, p.verifier.Log.Members.GetAddressBook()
 	f.directory.SetNodes(book.Version, voter.ListKnownNodes(p.verifier.Log, book.ListMembers()))
 	c.decider = f
 	deadline := arrival.Add(collector.AttemptTimeout)

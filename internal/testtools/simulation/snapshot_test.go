@@ -17,7 +17,7 @@ import (
 func (s *scenario) appendUntilSnapshot() {
 	const minAddedCount = 10
 	size := s.checker.log.Size()
-	for s.checker.log.Size() < size+minAddedCount || s.nodes[0].getProcess().verifier.Log.GetSnapshotHeader().Checkpoint.Size < size {
+	for s.checker.log.Size() < size+minAddedCount || s.nodes[0].getProcess().verifier.Log.Entries.GetSnapshotHeader().Checkpoint.Size < size {
 		s.applyUpdate(buildScenarioEpoch(100 + s.checker.log.Size()))
 	}
 	s.runFor(longWait)
@@ -162,7 +162,7 @@ func TestForkBeforeASnapshotIsDetected(t *testing.T) {
 	runScenario(t, 3, 2, func(s *scenario) {
 		survivor, partition := s.rollBackAllButLastNode()
 		p := s.nodes[0].getProcess()
-		for epoch := uint64(100); p.verifier.Log.GetSnapshotHeader().Checkpoint.Size < 12; epoch++ {
+		for epoch := uint64(100); p.verifier.Log.Entries.GetSnapshotHeader().Checkpoint.Size < 12; epoch++ {
 			p.runEvent(func() { p.verifier.Log.ApplyUpdate(meshAuthority.Sign(buildScenarioEpoch(epoch)), func(error) {}) })
 			s.runFor(longWait)
 		}

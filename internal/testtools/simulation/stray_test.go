@@ -311,7 +311,7 @@ func TestReplacedNodeThatStillRunsHoldsAlone(t *testing.T) {
 
 func (s *scenario) syncEvidence(p *process) error {
 	result := errUnanswered
-	p.runEvent(func() { p.verifier.Log.SyncEvidence(func(err error) { result = err }) })
+	p.runEvent(func() { p.verifier.Log.Syncer.SyncEvidence(func(err error) { result = err }) })
 	s.runFor(2 * longWait)
 	return result
 }

@@ -88,7 +88,7 @@ func TestStartOmitsEntriesThatAnEarlierReleasesRestoreAbandoned(t *testing.T) {
 		survivor.current.image = earlier
 		size := s.checker.log.Size()
 		survivor.start()
-		if survivor.getProcess().verifier.Log.HasWithheldTail() {
+		if survivor.getProcess().verifier.Log.Entries.HasWithheldTail() {
 			reportViolation("progress", "%s distrusts its disk, although the order of its writes shows which entries are abandoned", survivor.id)
 		}
 		s.waitForRecovery(survivor)

@@ -88,7 +88,7 @@ func TestStoreWithAnAbandonedTailRecoversWithoutIt(t *testing.T) {
 				survivor.crash()
 				survivor.start()
 				s.runFor(longWait)
-				if survivor.getProcess().verifier.Log.HasWithheldTail() {
+				if survivor.getProcess().verifier.Log.Entries.HasWithheldTail() {
 					reportViolation("registry", "%s still withholds entries after a recovery and a restart", survivor.id)
 				}
 				s.expectChosenLogEverywhere()
@@ -199,7 +199,7 @@ func TestWithheldTailKeepsTheValueThatFollowsIt(t *testing.T) {
 			s.proposeAtRegistry()
 			s.runFor(longWait)
 			for _, n := range s.nodes {
-				votes = append(votes, n.getProcess().verifier.Log.GetAcceptorState())
+				votes = append(votes, n.getProcess().verifier.Log.Acceptor.GetState())
 			}
 			s.crashAllNodes()
 			s.network.removeFilter(lostVotes)
@@ -212,7 +212,7 @@ func TestWithheldTailKeepsTheValueThatFollowsIt(t *testing.T) {
 		}
 		s.startFromDisks(disks, s.nodes...)
 		for _, n := range s.nodes { // A peer's fence reads the register while the log is short.
-			if register := n.getProcess().verifier.Log.GetAcceptorState(); register.Index >= votes[0].Index {
+			if register := n.getProcess().verifier.Log.Acceptor.GetState(); register.Index >= votes[0].Index {
 				s.t.Fatalf("%s has a register for entry %d, expected an earlier one", n.id, register.Index)
 			}
 		}

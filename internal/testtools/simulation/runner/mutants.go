@@ -11,54 +11,54 @@ var mutants = []mutant{
 		{"protocol/recovery/recovery.go", "r.driveRecovery()", "r.activate()"},
 	}},
 	{"barrier and Paxos answered during recovery", []edit{
-		{"protocol/registrylog/log.go", "return l.host.Active && ", "return "},
+		{"protocol/registrylog/voting.go", "return l.host.Active && ", "return "},
 	}},
 	{"no discard rule", []edit{
 		{"model/quorum/quorum.go", "t.incarnations[slot] >= t.fenced[slot]", "true"},
 	}},
 	{"acceptor states joined by highest promise", []edit{
-		{"protocol/recovery/acceptor.go", "r.log.JoinAcceptorState(&register)", "r.log.AdoptHighestPromise(&register)"},
-		{"protocol/registrylog/acceptor.go", "func (l *Log) handleProposal(", `
-func (l *Log) AdoptHighestPromise(other *wire.AcceptorState) {
-	if state := l.advanceAcceptor(); other.Index == state.Index && state.Promised.IsBefore(other.Promised) {
+		{"protocol/recovery/acceptor.go", "r.log.Acceptor.JoinState(&register)", "r.log.Acceptor.AdoptHighestPromise(&register)"},
+		{"protocol/paxos/acceptor.go", "// HandleProposal answers", `
+func (a *Acceptor) AdoptHighestPromise(other *wire.AcceptorState) {
+	if state := a.advanceRegister(); other.Index == state.Index && state.Promised.IsBefore(other.Promised) {
 		*state = *other
-		l.host.Put(acceptorKey, 0, state)
+		a.host.Put(acceptorKey, 0, state)
 	}
 }
 
-func (l *Log) handleProposal(`},
+// HandleProposal answers`},
 	}},
 	{"ballots without an incarnation", []edit{
-		{"protocol/registrylog/proposer.go", ", Incarnation: h.Vector[h.Slot]", ""},
+		{"protocol/paxos/proposer.go", ", Incarnation: h.Vector[h.Slot]", ""},
 	}},
 	{"copying from a superseded peer that still runs", []edit{
 		{"protocol/recovery/attempt.go", "s.Fenced[slot] > a.reservations[slot].Incarnation", "false && s.Fenced[slot] > 0"},
 	}},
 	{"a copied vote acknowledged below the promise", []edit{
-		{"protocol/registrylog/proposer.go", "m.State.Promised != request.Ballot", "m.State.Promised != request.Ballot && m.State.Accepted != request.Ballot"},
+		{"protocol/paxos/proposer.go", "m.State.Promised != request.Ballot", "m.State.Promised != request.Ballot && m.State.Accepted != request.Ballot"},
 	}},
 	{"a promise that covers one entry only", []edit{
-		{"protocol/registrylog/acceptor.go", ", Promised: l.acceptor.Promised", ""},
-		{"protocol/registrylog/proposer.go", "p.prepared == l.advanceAcceptor().Promised", "!p.prepared.IsBefore(l.advanceAcceptor().Promised)"},
+		{"protocol/paxos/acceptor.go", ", Promised: a.state.Promised", ""},
+		{"protocol/paxos/proposer.go", "p.prepared == p.acceptor.advanceRegister().Promised", "!p.prepared.IsBefore(p.acceptor.advanceRegister().Promised)"},
 	}},
 	{"recovery that ignores the promise of a shorter log", []edit{
-		{"protocol/registrylog/acceptor.go", "if promised.IsBefore(", "if other.Index == state.Index && promised.IsBefore("},
+		{"protocol/paxos/acceptor.go", "if promised.IsBefore(", "if other.Index == state.Index && promised.IsBefore("},
 	}},
 	{"a ballot reused after a rejection", []edit{
-		{"protocol/registrylog/proposer.go", "p.prepared = wire.Ballot{}", ""},
+		{"protocol/paxos/proposer.go", "p.prepared = wire.Ballot{}", ""},
 	}},
 	{"no check that a peer is unchanged since the reservation", []edit{
 		{"protocol/recovery/reserve.go", "m.Incarnation != a.reservations[slot].Incarnation", "false"},
 		{"protocol/recovery/reserve.go", "a.reservations[slot].OwnerState = m.OwnerState", ""},
 	}},
 	{"no barrier", []edit{
-		{"protocol/registrylog/barrier.go", "range pending.Groups", "range pending.Groups[:0]"},
+		{"protocol/barrier/tracker.go", "range pending.Groups", "range pending.Groups[:0]"},
 	}},
 	{"a barrier that counts confirmations of a shorter log", []edit{
-		{"protocol/registrylog/barrier.go", " || confirmation.Reply.Size < entry.size", ""},
+		{"protocol/barrier/tracker.go", " || confirmation.Reply.Size < entry.size", ""},
 	}},
 	{"a logged proof trusted because its signer has another", []edit{
-		{"protocol/registrylog/proofs.go", " && known.evidence == *evidence", ""},
+		{"protocol/proofpool/pool.go", " && known.evidence == *evidence", ""},
 	}},
 	{"acknowledgement before fsync", []edit{
 		{"protocol/replica/merge.go", "r.host.SendWhenDurable(to, ", "r.host.Send(to, "},
@@ -120,6 +120,6 @@ func (l *Log) handleProposal(`},
 		{"protocol/recovery/witness.go", "for offset := range witnessCount {", "for offset := range witnessCount * 0 {"},
 	}},
 	{"serving before a restore's seals", []edit{
-		{"protocol/recovery/recovery.go", " && !r.isRestoreUnsealed()", ""},
+		{"protocol/recovery/recovery.go", " && !r.host.IsRestorePending()", ""},
 	}},
 }

@@ -15,10 +15,10 @@ func init() {
 			{"protocol/registrylog/pull.go", " || l.lacksRequiredRestore(m)", ""},
 		}},
 		mutant{"abandoned: placements that outlive their entry", []edit{
-			{"protocol/registrylog/placements.go", "\tl.unsavedPlacements = append(", "\tif len(record.placements) == 0 { return }\nl.unsavedPlacements = append("},
+			{"protocol/registrylog/placements.go", "\te.unsavedPlacements = append(", "\tif len(record.placements) == 0 { return }\ne.unsavedPlacements = append("},
 		}},
 		mutant{"abandoned: orphans that a restart forgets", []edit{
-			{"protocol/registrylog/salvage.go", "l.host.Put(orphansKey, 0, s)", ""},
+			{"protocol/registrylog/salvage.go", "e.host.Put(orphansKey, 0, s)", ""},
 		}},
 		mutant{"abandoned: orphans copied to peers", []edit{
 			{"protocol/replica/copier.go", "if r.host.Err() == nil && !r.skipOrphan(slot, stored.Key)",
@@ -34,13 +34,13 @@ func init() {
 			{"protocol/replica/replica.go", "h.Load(skippedOrphansKey, &r.skippedOrphans)", ""},
 		}},
 		mutant{"abandoned: proofs behind damage are dropped", []edit{
-			{"protocol/registrylog/salvage.go", "l.adoptProofs(s.proofs)", ""},
+			{"protocol/registrylog/salvage.go", "e.proofs.AdoptProofs(s.proofs)", ""},
 		}},
 		mutant{"abandoned: entries from any node during a restore", []edit{
-			{"protocol/registrylog/restore.go", "case !l.isRestorePending() ||", "case true ||"},
+			{"protocol/registrylog/restore.go", "case !l.host.IsRestorePending() ||", "case true ||"},
 		}},
 		mutant{"abandoned: a store that is set aside loses its proofs", []edit{
-			{"protocol/registrylog/log.go", "l.adoptProofs(inherited)", ""},
+			{"protocol/registrylog/log.go", "l.Proofs.AdoptProofs(inherited)", ""},
 		}},
 	)
 	progressMutants = append(progressMutants, mutant{"abandoned: an entry of format 1 replayed after a later restore", []edit{

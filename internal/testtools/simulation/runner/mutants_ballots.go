@@ -3,10 +3,10 @@ package main
 func init() {
 	mutants = append(mutants,
 		mutant{"ballots: an acceptor that acknowledges a second value", []edit{
-			{"protocol/registrylog/acceptor.go", "sha256.Sum256(state.Value)", "sha256.Sum256(m.Value)"},
+			{"protocol/paxos/acceptor.go", "sha256.Sum256(state.Value)", "sha256.Sum256(m.Value)"},
 		}},
 		mutant{"ballots: a proposer that takes either of two values", []edit{
-			{"protocol/registrylog/promises.go", "return s.selectAmongConflicting(layout, valid, highest.Accepted)", "return highest.Value, true"},
+			{"protocol/paxos/promises.go", "return s.selectAmongConflicting(layout, valid, highest.Accepted)", "return highest.Value, true"},
 		}},
 		mutant{"ballots: a recovery that copies either of two values", []edit{
 			{"protocol/recovery/acceptor.go", "register.Value = nil", ""},

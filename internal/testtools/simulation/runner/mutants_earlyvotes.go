@@ -30,7 +30,7 @@ func init() {
 		mutant{"early: rounds without their sender's prunes", []edit{
 			{"protocol/replica/source.go", "\t\th.Send(from, reply)", "if _, isRounds := reply.(*wire.RoundScanReply); isRounds {\nheader.Dependency = h.DependOn(0)\n}\nh.Send(from, reply)"},
 		}},
-		mutant{"early: votes during a restore", []edit{{recovery, "return r.run.restoreID != 0 || r.isRestoreUnsealed()", "return false"}}},
+		mutant{"early: votes during a restore", []edit{{recovery, "return r.run.restoreID != 0 || r.host.IsRestorePending()", "return false"}}},
 		mutant{"early: a vote with a successor's incarnation", []edit{{recovery, "r.getHighestIncarnation() <= a.incarnation && ", ""}}},
 		mutant{"early: endorsements take their vector later", []edit{{merge, "h.Active && reply.Endorsed", "reply.Endorsed"}}},
 		mutant{"early: votes outlast the disk's trust", []edit{{"protocol/recovery/trust.go", "r.endEarlyVotes()", ""}}},

@@ -12,7 +12,7 @@ func init() {
 			{"protocol/replica/merge.go", "\tif reply.Endorsed {", "\tif reply.Endorsed || stored.GetConflicting() != 0 && !epoch.IsSealed(m.Key.Round) && m.Statements.Members.Count() >= epoch.Threshold {"},
 		}},
 		mutant{"result: a refusal on an unverified conflict", []edit{
-			{"protocol/coordinator/decide.go", "!c.log.HasVerifiedProof(signer)", "false"},
+			{"protocol/coordinator/decide.go", "!c.log.Proofs.HasVerifiedProof(signer)", "false"},
 		}},
 		mutant{"result: a forged endorsement that agrees with any honest vote", []edit{
 			{"protocol/collector/count.go", "\tisSplitView :=", "\tif (a.EpochCount == 0) != (b.EpochCount == 0) {\nreturn true\n}\nisSplitView :="},

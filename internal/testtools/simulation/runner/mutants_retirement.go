@@ -1,19 +1,19 @@
 package main
 
 func init() {
-	const witness, groups = "protocol/recovery/witness.go", "protocol/registrylog/groups.go"
+	const witness, groups = "protocol/recovery/witness.go", "protocol/membership/neighbors.go"
 	mutants = append(mutants,
 		mutant{"retirement: reports that go to group 0 instead of the next group", []edit{
 			{witness, "int(group) >= r.host.GetGroupCount()", "group != r.host.Group+1 || int(group) >= r.host.GetGroupCount()"},
 		}},
-		mutant{"retirement: gossip to retired groups", []edit{{groups, "!book.IsRetired(l.host.Layout, group)", "true"}}},
+		mutant{"retirement: gossip to retired groups", []edit{{groups, "!book.IsRetired(v.host.Layout, group)", "true"}}},
 		mutant{"retirement: a barrier that skips the group after a retired one", []edit{
-			{groups, "IsRetired(l.host.Layout, waiting.group)", "IsRetired(l.host.Layout, max(waiting.group, 1)-1) || l.addressBook.book.IsRetired(l.host.Layout, waiting.group)"},
+			{"protocol/barrier/tracker.go", "IsRetired(t.host.Layout, waiting.group)", "IsRetired(t.host.Layout, max(waiting.group, 1)-1) || t.members.GetAddressBook().IsRetired(t.host.Layout, waiting.group)"},
 		}},
 	)
 	progressMutants = append(progressMutants,
 		mutant{"retirement: a barrier that waits for a retired group", []edit{
-			{"protocol/registrylog/barrier.go", "l.skipRetiredGroups(entry)", ""},
+			{"protocol/barrier/tracker.go", "t.skipRetiredGroups(entry)", ""},
 		}},
 		mutant{"retirement: a cold start that waits for retired witnesses", []edit{
 			{"model/topology/retirement.go", "for b.IsRetired(layout, next) {", "for false {"},

@@ -12,19 +12,19 @@ func init() {
 			{"protocol/revocation.go", "!keys.IsRevoked(v.key.Generation)", "true"},
 		}},
 		mutant{"a recovery that ignores revoked keys", []edit{
-			{"protocol/recovery/reserve.go", "r.log.GetSignedAddressBook()", "wire.AddressBook{}"},
+			{"protocol/recovery/reserve.go", "r.log.Members.GetSignedAddressBook()", "wire.AddressBook{}"},
 		}},
 		mutant{"a vote that announces no revocation", []edit{
 			{"protocol/voter/voter.go", "open.voter.announceRevocations(open.session)", ""},
 		}},
 		mutant{"a revocation that is confirmed after a rotation's fence", []edit{
-			{"protocol/registrylog/fence.go", "errors.Is(err, authority.ErrSuperseded)", "errors.Is(err, errDivergentBook)"},
+			{"protocol/membership/fence.go", "errors.Is(err, authority.ErrSuperseded)", "errors.Is(err, errDivergentBook)"},
 		}},
 		mutant{"a confirmed revocation that a later book lacks", []edit{
-			{"protocol/registrylog/addressbook.go", "err == nil && len(missing) > 0", "false"},
+			{"protocol/membership/addressbook.go", "err == nil && len(missing) > 0", "false"},
 		}},
 		mutant{"a rotation that keeps the superseded key's revocations", []edit{
-			{"protocol/registrylog/keys.go", "version < own.Version && !topology.IsSameGeneration(version, own.Version)", "false"},
+			{"protocol/membership/keys.go", "version < own.Version && !topology.IsSameGeneration(version, own.Version)", "false"},
 		}},
 	)
 }

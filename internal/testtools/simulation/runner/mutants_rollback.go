@@ -20,7 +20,7 @@ func init() {
 			{"protocol/recovery/loss.go", "r.findLoss(), r.run.earlierLoss", "r.findLoss(), r.findLoss()"},
 		}},
 		mutant{"recovery: only the first page of proofs", []edit{{"protocol/recovery/proofpages.go", "end < len(list.proofs)", "false"}}},
-		mutant{"snapshot: a ballot from before the snapshot", []edit{{"protocol/registrylog/proposer.go", "p.incarnation != incarnation", "false"}}},
+		mutant{"snapshot: a ballot from before the snapshot", []edit{{"protocol/paxos/proposer.go", "p.incarnation != incarnation", "false"}}},
 		mutant{"snapshot: no reports returned on a new connection", []edit{{disruption, "[peer.Node]; hasReport", "[peer.Node]; hasReport && false"}}},
 		mutant{"snapshot: no query after a reconnection", []edit{{disruption, "if r.isAwaitingWitnesses() {", "if false {"}}},
 		mutant{"snapshot: no answer to a lower report", []edit{{witness, "r.sendObservations(from, 0)", ""}}},

@@ -9,13 +9,13 @@ func init() {
 			{"protocol/registrylog/snapshot.go", "h.Store.GetOrigin() == storage.OriginSalvaged", "false"},
 		}},
 		mutant{"registry snapshot: used at the second start after a salvage", []edit{
-			{"protocol/registrylog/log.go", "l.host.PutUnreported(snapshotHeaderKey, 0, new(SnapshotHeader))", ""},
+			{"protocol/registrylog/entries.go", "e.host.PutUnreported(snapshotHeaderKey, 0, new(SnapshotHeader))", ""},
 		}},
 		mutant{"registry snapshot: used without its digest", []edit{
 			{"protocol/registrylog/snapshot.go", "digest != header.Digest", "len(data) == 0"},
 		}},
 		mutant{"registry snapshot: used without its last entry", []edit{
-			{"protocol/registrylog/snapshot.go", "if !l.host.Load(getEntryKey(lastIndex), &entry) || state", "if l.host.Load(getEntryKey(lastIndex), &entry) && state"},
+			{"protocol/registrylog/snapshot.go", "if !e.host.Load(getEntryKey(lastIndex), &entry) || state", "if e.host.Load(getEntryKey(lastIndex), &entry) && state"},
 		}},
 		mutant{"registry snapshot: without evidence", []edit{
 			{"model/registry/snapshot.go", "setMapEntry(&s.evidenceBySigner, logged.PublicKey, logged)", ""},

@@ -36,7 +36,7 @@ func init() {
 			{"protocol/registrylog/fork.go", "case m.RestoreID > ownRestoreID && !", "case m.RestoreID >= ownRestoreID && !"},
 		}},
 		mutant{"evidence listed during a restore", []edit{
-			{"protocol/registrylog/sync.go", "RestoreID: *h.RestoreID,", ""},
+			{"protocol/registrylog/voting.go", "RestoreID: *h.RestoreID,", ""},
 		}},
 	)
 }

@@ -26,7 +26,7 @@ func init() {
 		mutant{"an owner that stores a client's unverified proofs", []edit{
 			{"protocol/coordinator/check.go", "if err == nil {", "if err == nil || index >= 0 {"},
 			{"protocol/coordinator/vote.go", "proof.Key != o.Certificate.Key", "true"},
-			{"protocol/registrylog/proofcheck.go", "\t\t\tresults[chunk[index]] = err", "_, _ = index, err"},
+			{"protocol/proofpool/check.go", "\t\t\tresults[chunk[index]] = err", "_, _ = index, err"},
 		}},
 		mutant{"votes that count a signer with a known proof", []edit{
 			{"protocol/collector/repair.go", "a.votes[slot].Counted&a.repair.accused == 0", "true"},

@@ -1,4 +1,4 @@
-package registrylog
+package membership
 
 import (
 	"bytes"
@@ -23,20 +23,25 @@ type offeredBook struct {
 	silentSince, nextSend time.Time
 }
 
-// requestOffer makes the sender of an unverified link answer with its book of version. The request
-// is paced, because that sender may answer it with a further announcement.
-func (l *Log) requestOffer(from host.Peer, version uint64) {
-	if h := l.host; version > l.offer.version && h.IsDue(l.nextOfferRequest) {
-		l.nextOfferRequest = h.Now.Add(offerProbeInterval)
-		h.Send(from, l.buildGossip())
+// ObserveUnverifiedVersion notes the book version that an unverified link has announced, and reports whether to ask
+// for that book by gossip. The requests are paced, because the sender may answer one with a further announcement.
+func (v *View) ObserveUnverifiedVersion(version uint64) (mustRequest bool) {
+	h := v.host
+	if version <= v.addressBook.book.Version {
+		return false
 	}
+	v.unverifiedBookVersion, v.unverifiedBookExpiry = version, h.Now.Add(unverifiedBookTimeout)
+	if mustRequest = version > v.offer.version && h.IsDue(v.nextOfferRequest); mustRequest {
+		v.nextOfferRequest = h.Now.Add(offerProbeInterval)
+	}
+	return mustRequest
 }
 
-// considerOffer ignores a book that changes this node, because that process must get it from a verified peer, or stay as it is.
-func (l *Log) considerOffer(sender topology.NodeID, signed authority.Signed) {
-	h, current := l.host, l.addressBook.book
-	book, err := topology.OpenAddressBook(h.Genesis.Anchor, l.GetAuthorityChain(), signed)
-	if err != nil || book.Version <= max(current.Version, l.offer.version) {
+// ConsiderOffer ignores a book that changes this node, because that process must get it from a verified peer, or stay as it is.
+func (v *View) ConsiderOffer(sender topology.NodeID, signed authority.Signed) {
+	h, current := v.host, v.addressBook.book
+	book, err := topology.OpenAddressBook(h.Genesis.Anchor, v.GetAuthorityChain(), signed)
+	if err != nil || book.Version <= max(current.Version, v.offer.version) {
 		return
 	}
 	var displaced []topology.NodeID
@@ -46,29 +51,29 @@ func (l *Log) considerOffer(sender topology.NodeID, signed authority.Signed) {
 		}
 	}
 	if slices.Contains(displaced, sender) && !slices.Contains(displaced, h.ID) {
-		l.offer = offeredBook{signed: bytes.Clone(signed), version: book.Version, displaced: displaced, silentSince: h.Now}
+		v.offer = offeredBook{signed: bytes.Clone(signed), version: book.Version, displaced: displaced, silentSince: h.Now}
 	}
 }
 
 // ObserveSender notes a message from the process at the address of node.
-func (l *Log) ObserveSender(node topology.NodeID) {
-	if slices.Contains(l.offer.displaced, node) {
-		l.offer.silentSince = l.host.Now
+func (v *View) ObserveSender(node topology.NodeID) {
+	if slices.Contains(v.offer.displaced, node) {
+		v.offer.silentSince = v.host.Now
 	}
 }
 
-// tickOffer probes the displaced nodes with a message that every process answers.
-func (l *Log) tickOffer() {
-	switch h, offer := l.host, &l.offer; {
+// ProbeOffer probes the displaced nodes with a message that every process answers.
+func (v *View) ProbeOffer() {
+	switch h, offer := v.host, &v.offer; {
 	case offer.signed == nil:
-	case offer.version <= l.addressBook.book.Version || !l.MayLackAddressBook():
+	case offer.version <= v.addressBook.book.Version || !v.MayLackAddressBook():
 		*offer = offeredBook{}
 	case h.IsDue(offer.nextSend.Add(host.MaxPauseDuration)):
 		offer.silentSince, offer.nextSend = h.Now, h.Now // No probe has left for that long.
 	case h.IsDue(offer.silentSince.Add(offerProbeDuration)):
 		signed := offer.signed
 		*offer = offeredBook{}
-		h.Logger.Warn("taking an address book from a moved peer, because none of the machines that it replaces answers", "error", l.InstallAddressBook(signed))
+		h.Logger.Warn("taking an address book from a moved peer, because none of the machines that it replaces answers", "error", v.InstallAddressBook(signed))
 	case h.IsDue(offer.nextSend):
 		offer.nextSend = h.Now.Add(offerProbeInterval)
 		for _, node := range offer.displaced {

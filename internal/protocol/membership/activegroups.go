@@ -1,4 +1,4 @@
-package registrylog
+package membership
 
 import (
 	"github.com/wilhaven/qcmesh/internal/model/authority"
@@ -8,15 +8,15 @@ import (
 
 // breaksGroups reports whether signed is from a later authority generation than current, and lacks one of its groups that the registry has
 // activated, or has one that was rightly retired, or lacks their added owners. Only a rotation that has not seen the mesh writes such a book, with which no node could become ready.
-func (l *Log) breaksGroups(signed authority.Signed, current *topology.AddressBook) bool {
-	book, err := topology.OpenAddressBook(l.host.Genesis.Anchor, nil, signed)
+func (v *View) breaksGroups(signed authority.Signed, current *topology.AddressBook) bool {
+	book, err := topology.OpenAddressBook(v.host.Genesis.Anchor, nil, signed)
 	if err != nil || book.Version < current.Version || topology.IsSameGeneration(book.Version, current.Version) {
 		return false
 	}
 	if book.Shrinks(current) {
 		return true
 	}
-	layout, state := l.host.Layout, l.host.Registry
+	layout, state := v.host.Layout, v.host.Registry
 	for group := range topology.GroupID(min(current.CountGroups(layout), state.GroupCount())) {
 		isRetired := current.IsRetired(layout, group) && state.IsDrained(group) && state.GetGroupUsage(group).UnprunedEpochCount == 0
 		if !book.Has(layout.Owner(group, 0)) || isRetired && !book.IsRetired(layout, group) {
@@ -27,42 +27,42 @@ func (l *Log) breaksGroups(signed authority.Signed, current *topology.AddressBoo
 }
 
 // chooseInitialBook returns the stored book if the configured one breaks or shrinks its groups.
-func (l *Log) chooseInitialBook(configured authority.Signed) authority.Signed {
-	signed, stored := l.readStoredBook()
+func (v *View) chooseInitialBook(configured authority.Signed) authority.Signed {
+	signed, stored := v.readStoredBook()
 	if stored == nil {
 		return configured
 	}
-	book, err := topology.OpenAddressBook(l.host.Genesis.Anchor, nil, configured)
-	if err == nil && book.Version >= stored.Version && book.Shrinks(stored) || l.breaksGroups(configured, stored) {
+	book, err := topology.OpenAddressBook(v.host.Genesis.Anchor, nil, configured)
+	if err == nil && book.Version >= stored.Version && book.Shrinks(stored) || v.breaksGroups(configured, stored) {
 		return signed
 	}
 	return configured
 }
 
-// saveConfiguredBook stores the address book if only the configuration has one of its added groups, revocations or growth steps.
-func (l *Log) saveConfiguredBook() {
-	own := l.addressBook.book
-	_, stored := l.readStoredBook()
+// SaveConfiguredBook stores the address book if only the configuration has one of its added groups, revocations or growth steps.
+func (v *View) SaveConfiguredBook() {
+	own := v.addressBook.book
+	_, stored := v.readStoredBook()
 	if stored == nil {
-		stored = &topology.AddressBook{Nodes: make([]topology.Address, l.host.Genesis.GroupCount*l.host.Genesis.Replicas)}
+		stored = &topology.AddressBook{Nodes: make([]topology.Address, v.host.Genesis.GroupCount*v.host.Genesis.Replicas)}
 	}
 	if len(own.Nodes) > len(stored.Nodes) || own.Growth != stored.Growth || len(stored.ListMissingRevocations(own)) > 0 {
-		if l.HasPeerRevocations() { // Some may be from the stored book.
-			l.host.PutUnreported(peerRevocationsKey, 0, &l.peerRevocations)
+		if v.HasPeerRevocations() { // Some may be from the stored book.
+			v.host.PutUnreported(peerRevocationsKey, 0, &v.peerRevocations)
 		}
-		l.host.PutUnreported(addressBookKey, 0, &l.addressBook.message)
+		v.host.PutUnreported(addressBookKey, 0, &v.addressBook.message)
 	}
-	if len(l.unadopted.messages) > 0 {
-		l.host.PutUnreported(unadoptedBooksKey, 0, &l.unadopted)
+	if len(v.unadopted.messages) > 0 {
+		v.host.PutUnreported(unadoptedBooksKey, 0, &v.unadopted)
 	}
 }
 
 // readStoredBook returns nil if the store has no valid book. loadAddressBook reports an invalid one.
-func (l *Log) readStoredBook() (authority.Signed, *topology.AddressBook) {
+func (v *View) readStoredBook() (authority.Signed, *topology.AddressBook) {
 	var stored wire.AddressBook
-	if !l.host.Load(addressBookKey, &stored) {
+	if !v.host.Load(addressBookKey, &stored) {
 		return nil, nil
 	}
-	book, _ := topology.OpenAddressBook(l.host.Genesis.Anchor, nil, stored.Signed)
+	book, _ := topology.OpenAddressBook(v.host.Genesis.Anchor, nil, stored.Signed)
 	return stored.Signed, book
 }

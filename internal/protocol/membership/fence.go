@@ -1,4 +1,4 @@
-package registrylog
+package membership
 
 import (
 	"bytes"
@@ -15,16 +15,16 @@ var rotationFenceKey = storage.Key{Space: host.SpaceAddressBook, Round: 3}
 
 // checkRotationFence fails if signed is from an authority generation that a rotation has begun to end. That rotation
 // may already have read this node's revocations, so the node must confirm no further one.
-func (l *Log) checkRotationFence(signed authority.Signed) error {
+func (v *View) checkRotationFence(signed authority.Signed) error {
 	// A fence of a conflicting chain has no effect.
-	if err := authority.GetChain(signed).CheckExtends(authority.GetChain(l.rotationFence.Signed)); errors.Is(err, authority.ErrSuperseded) {
+	if err := authority.GetChain(signed).CheckExtends(authority.GetChain(v.rotationFence.Signed)); errors.Is(err, authority.ErrSuperseded) {
 		return fmt.Errorf("a rotation has begun; if it was interrupted, run it again: %w", err)
 	}
 	return nil
 }
 
 // storeRotationFence takes an opened topology.NewFence that has passed checkRotationFence.
-func (l *Log) storeRotationFence(signed authority.Signed) {
-	l.rotationFence = wire.AddressBook{Signed: bytes.Clone(signed)}
-	l.host.Put(rotationFenceKey, 0, &l.rotationFence)
+func (v *View) storeRotationFence(signed authority.Signed) {
+	v.rotationFence = wire.AddressBook{Signed: bytes.Clone(signed)}
+	v.host.Put(rotationFenceKey, 0, &v.rotationFence)
 }

@@ -1,4 +1,4 @@
-package registrylog
+package membership
 
 import (
 	"maps"
@@ -64,13 +64,13 @@ func (r *peerRevocations) setKeys(node topology.NodeID, keys topology.KeyState) 
 
 // keepRevocations adds the revocations that the node's book lacks, unless version is from an earlier authority generation.
 // A superseded key may be stolen, and can sign revocations for a node that has missed the rotation.
-func (l *Log) keepRevocations(getKeys func(topology.NodeID) topology.KeyState, version uint64) (isChanged bool) {
-	own, joined := l.addressBook.book, &l.peerRevocations
+func (v *View) keepRevocations(getKeys func(topology.NodeID) topology.KeyState, version uint64) (isChanged bool) {
+	own, joined := v.addressBook.book, &v.peerRevocations
 	if version < own.Version && !topology.IsSameGeneration(version, own.Version) {
 		return false
 	}
 	for node := range own.All() {
-		if keys := getKeys(node); keys.MinGeneration > l.GetBookKeys(node).MinGeneration {
+		if keys := getKeys(node); keys.MinGeneration > v.GetBookKeys(node).MinGeneration {
 			joined.setKeys(node, keys)
 			joined.version, isChanged = own.Version, true
 			joined.changeCount++
@@ -80,32 +80,32 @@ func (l *Log) keepRevocations(getKeys func(topology.NodeID) topology.KeyState, v
 }
 
 // loadPeerRevocations must follow loadAddressBook. The configured book may lack revocations of the stored one.
-func (l *Log) loadPeerRevocations() {
+func (v *View) loadPeerRevocations() {
 	var stored peerRevocations
-	isStored := l.host.Load(peerRevocationsKey, &stored) || l.host.Load(earlierPeerRevocationsKey, (*earlierPeerRevocations)(&stored))
-	if isStored && topology.IsSameGeneration(stored.version, l.addressBook.book.Version) {
-		l.keepRevocations(stored.getKeys, stored.version)
+	isStored := v.host.Load(peerRevocationsKey, &stored) || v.host.Load(earlierPeerRevocationsKey, (*earlierPeerRevocations)(&stored))
+	if isStored && topology.IsSameGeneration(stored.version, v.addressBook.book.Version) {
+		v.keepRevocations(stored.getKeys, stored.version)
 	}
-	if signed, book := l.readStoredBook(); book != nil && l.addressBook.chain.CheckExtends(authority.GetChain(signed)) == nil {
-		l.keepRevocations(book.GetKeys, book.Version)
+	if signed, book := v.readStoredBook(); book != nil && v.addressBook.chain.CheckExtends(authority.GetChain(signed)) == nil {
+		v.keepRevocations(book.GetKeys, book.Version)
 	}
 }
 
 // carryRevocations follows the adoption of the successor of previous.
-func (l *Log) carryRevocations(previous *topology.AddressBook) {
-	known := l.peerRevocations
-	l.peerRevocations.keys = nil
-	l.keepRevocations(known.getKeys, previous.Version)
-	if l.keepRevocations(previous.GetKeys, previous.Version) || len(known.keys) > 0 {
-		l.host.Put(peerRevocationsKey, 0, &l.peerRevocations)
+func (v *View) carryRevocations(previous *topology.AddressBook) {
+	known := v.peerRevocations
+	v.peerRevocations.keys = nil
+	v.keepRevocations(known.getKeys, previous.Version)
+	if v.keepRevocations(previous.GetKeys, previous.Version) || len(known.keys) > 0 {
+		v.host.Put(peerRevocationsKey, 0, &v.peerRevocations)
 	}
 }
 
 // joinPeerRevocations ignores a book whose changes no command could merge, such as new keys for a majority, and
 // one of a superseded key, which may be stolen.
-func (l *Log) joinPeerRevocations(signed authority.Signed) {
-	own := l.addressBook.book
-	book, err := topology.OpenAddressBook(l.host.Genesis.Anchor, l.GetAuthorityChain(), signed)
+func (v *View) joinPeerRevocations(signed authority.Signed) {
+	own := v.addressBook.book
+	book, err := topology.OpenAddressBook(v.host.Genesis.Anchor, v.GetAuthorityChain(), signed)
 	if err != nil || !topology.IsSameGeneration(book.Version, own.Version) {
 		return
 	}
@@ -115,22 +115,22 @@ func (l *Log) joinPeerRevocations(signed authority.Signed) {
 			*address = *own.Find(node)
 		}
 	}
-	if _, err := own.Merge(l.host.Layout, book); err == nil && l.keepRevocations(book.GetKeys, book.Version) {
-		l.host.Put(peerRevocationsKey, 0, &l.peerRevocations)
-		l.keepUnadoptedBook(signed)
+	if _, err := own.Merge(v.host.Layout, book); err == nil && v.keepRevocations(book.GetKeys, book.Version) {
+		v.host.Put(peerRevocationsKey, 0, &v.peerRevocations)
+		v.keepUnadoptedBook(signed)
 	}
 }
 
 // CountPeerRevocations returns a number that grows when GetKeys or GetAuthorityChain changes because of an unadopted address book.
-func (l *Log) CountPeerRevocations() int { return l.peerRevocations.changeCount }
+func (v *View) CountPeerRevocations() int { return v.peerRevocations.changeCount }
 
 // HasPeerRevocations reports whether the node knows a revocation that its address book lacks.
-func (l *Log) HasPeerRevocations() bool { return len(l.peerRevocations.keys) > 0 }
+func (v *View) HasPeerRevocations() bool { return len(v.peerRevocations.keys) > 0 }
 
 // GetBookKeys returns which keys of node are revoked by this node's address book or a peer's.
-func (l *Log) GetBookKeys(node topology.NodeID) topology.KeyState {
-	keys := l.addressBook.book.GetKeys(node)
-	if joined := l.peerRevocations.getKeys(node); joined.MinGeneration > keys.MinGeneration {
+func (v *View) GetBookKeys(node topology.NodeID) topology.KeyState {
+	keys := v.addressBook.book.GetKeys(node)
+	if joined := v.peerRevocations.getKeys(node); joined.MinGeneration > keys.MinGeneration {
 		return joined
 	}
 	return keys
@@ -139,16 +139,16 @@ func (l *Log) GetBookKeys(node topology.NodeID) topology.KeyState {
 // GetKeys returns which keys of node are revoked. The first release revoked a
 // node by name in the registry log. Such an entry covers the keys which that
 // release issued, all of generation 0, and so no later replacement.
-func (l *Log) GetKeys(node topology.NodeID) topology.KeyState {
-	keys := l.GetBookKeys(node)
-	if keys.MinGeneration == 0 && l.host.Registry.IsNodeRevoked(node) {
+func (v *View) GetKeys(node topology.NodeID) topology.KeyState {
+	keys := v.GetBookKeys(node)
+	if keys.MinGeneration == 0 && v.host.Registry.IsNodeRevoked(node) {
 		return topology.KeyState{MinGeneration: 1, AwaitsReplacement: true, MayStillRun: true}
 	}
 	return keys
 }
 
 // GetSignedAddressBook returns the newest address book as peers exchange it.
-func (l *Log) GetSignedAddressBook() wire.AddressBook { return l.addressBook.message }
+func (v *View) GetSignedAddressBook() wire.AddressBook { return v.addressBook.message }
 
 // SendAddressBook sends the newest address book to a peer.
-func (l *Log) SendAddressBook(to host.Peer) { l.host.Send(to, &l.addressBook.message) }
+func (v *View) SendAddressBook(to host.Peer) { v.host.Send(to, &v.addressBook.message) }

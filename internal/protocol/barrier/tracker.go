@@ -1,4 +1,6 @@
-package registrylog
+// Package barrier finds out when a majority of every affected group holds a registry entry. A fact that lowers a weight is only
+// pending until then, because gossip gives no real-time guarantee. The owners of the registry group share the requests (relay.go).
+package barrier
 
 import (
 	"cmp"
@@ -11,8 +13,37 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/membership"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
+
+const (
+	// resendInterval separates the first transmissions of a request. It is short because answers wait for new evidence to be stored.
+	resendInterval = 100 * time.Millisecond
+	// maxRelayLag is how many entries a registry owner may lack and still be used as
+	// a relay. Mistaking a slow one for a failed one doubles the requester's packets.
+	maxRelayLag = 2
+)
+
+// Tracker collects the confirmations of the registry's pending barriers at one owner of the registry group.
+type Tracker struct {
+	host    *host.Host
+	members *membership.View
+	// buildPush returns the entries from an index on that are small enough to precede a request.
+	buildPush func(startIndex uint64) *wire.LogEntries
+	entries   []*entryBarriers
+	relay     relayState
+	// ownerSizes has, by slot, the longest log from which an owner of this group sent entries.
+	ownerSizes [topology.MaxReplicas]uint64
+}
+
+// NewTracker returns a Tracker that knows of no barrier until Reconcile.
+func NewTracker(h *host.Host, members *membership.View, buildPush func(startIndex uint64) *wire.LogEntries) *Tracker {
+	return &Tracker{host: h, members: members, buildPush: buildPush}
+}
+
+// IsBusy reports whether a barrier is pending.
+func (t *Tracker) IsBusy() bool { return len(t.entries) > 0 }
 
 // entryBarriers is a registry owner's progress on the pending facts of one entry.
 // They need the same confirmations, so they share one tally per group. Every
@@ -81,21 +112,22 @@ func (e *entryBarriers) removeMarked(state *registry.State) {
 	e.waiting = slices.DeleteFunc(e.waiting, func(waiting groupTally) bool { return len(waiting.barriers) == 0 })
 }
 
-// hasDueMarker reports whether a complete barrier justifies a log entry for its marker. The
+// HasDueMarker reports whether a complete barrier justifies a log entry for its marker. The
 // marker first waits up to resendInterval for the other barriers of the same entry, because
 // a request usually needs them all, and each entry costs every node an fsync.
-func (l *Log) hasDueMarker() bool {
-	for _, entry := range l.barriers {
+func (t *Tracker) HasDueMarker() bool {
+	for _, entry := range t.entries {
 		if entry.completeCount > 0 {
-			return len(entry.waiting) == 0 || l.host.IsDue(entry.since.Add(resendInterval))
+			return len(entry.waiting) == 0 || t.host.IsDue(entry.since.Add(resendInterval))
 		}
 	}
 	return false
 }
 
-func (l *Log) listCompleteBarriers() []uint64 {
+// ListCompleteBarriers returns the IDs for which the next entry may have markers.
+func (t *Tracker) ListCompleteBarriers() []uint64 {
 	var ids []uint64
-	for _, entry := range l.barriers {
+	for _, entry := range t.entries {
 		if entry.completeCount == 0 {
 			continue
 		}
@@ -110,10 +142,10 @@ func (l *Log) listCompleteBarriers() []uint64 {
 
 // ListAwaitedGroups returns, in ascending order, the groups that this node has asked to confirm
 // a pending barrier, and that have not done so within resendInterval of its entry.
-func (l *Log) ListAwaitedGroups() []topology.GroupID {
+func (t *Tracker) ListAwaitedGroups() []topology.GroupID {
 	isAwaited := map[topology.GroupID]bool{}
-	for _, entry := range l.barriers {
-		if entry.isSent && l.host.IsDue(entry.since.Add(resendInterval)) {
+	for _, entry := range t.entries {
+		if entry.isSent && t.host.IsDue(entry.since.Add(resendInterval)) {
 			for index := range entry.waiting {
 				isAwaited[entry.waiting[index].group] = true
 			}
@@ -122,14 +154,14 @@ func (l *Log) ListAwaitedGroups() []topology.GroupID {
 	return slices.Sorted(maps.Keys(isAwaited))
 }
 
-// reconcileBarriers makes l.barriers mirror the registry's pending barriers.
-func (l *Log) reconcileBarriers() {
-	h := l.host
+// Reconcile follows the growth of the log. The first request for a new barrier waits for requestDelay.
+func (t *Tracker) Reconcile(requestDelay time.Duration) {
+	h := t.host
 	if h.Group != topology.RegistryGroup {
 		return
 	}
 	var lastID uint64
-	l.barriers = slices.DeleteFunc(l.barriers, func(entry *entryBarriers) bool {
+	t.entries = slices.DeleteFunc(t.entries, func(entry *entryBarriers) bool {
 		lastID = entry.barriers[len(entry.barriers)-1].id
 		entry.removeMarked(h.Registry)
 		return len(entry.barriers) == 0
@@ -137,29 +169,29 @@ func (l *Log) reconcileBarriers() {
 	var entry *entryBarriers
 	for _, pending := range h.Registry.ListBarriersAfter(lastID) {
 		if entry == nil || entry.size != pending.Size {
-			entry = &entryBarriers{size: pending.Size, since: h.Now, nextSend: h.Now.Add(2 * l.getTakeoverDelay())}
-			l.barriers = append(l.barriers, entry)
+			entry = &entryBarriers{size: pending.Size, since: h.Now, nextSend: h.Now.Add(requestDelay)}
+			t.entries = append(t.entries, entry)
 		}
 		entry.addBarrier(&pending)
 	}
 }
 
-// driveBarriers sends the requests of the barriers that are due. The first
+// SendRequests sends the requests of the barriers that are due. The first
 // attempt goes through relays, and later ones depend on no other node.
-func (l *Log) driveBarriers() {
-	h := l.host
-	if len(l.barriers) == 0 || !l.isAcceptor() {
+func (t *Tracker) SendRequests() {
+	h := t.host
+	if len(t.entries) == 0 {
 		return
 	}
 	var direct, relayed [topology.MaxReplicas][]topology.GroupID // by slot
 	startIndex := h.Registry.Size()
-	for _, entry := range l.barriers {
+	for _, entry := range t.entries {
 		if !h.IsDue(entry.nextSend) {
 			continue
 		}
-		l.skipRetiredGroups(entry)
+		t.skipRetiredGroups(entry)
 		for slot := range h.Layout.Replicas {
-			if !entry.isSent && l.canRelay(slot) {
+			if !entry.isSent && t.canRelay(slot) {
 				relayed[slot] = entry.addUnconfirmedGroups(relayed[slot], slot)
 			} else {
 				direct[slot] = entry.addUnconfirmedGroups(direct[slot], slot)
@@ -176,7 +208,7 @@ func (l *Log) driveBarriers() {
 		}
 	}
 	for slot, groups := range direct {
-		l.askOwners(groups, slot, startIndex)
+		t.askOwners(groups, slot, startIndex)
 	}
 }
 
@@ -194,34 +226,29 @@ func (e *entryBarriers) addUnconfirmedGroups(groups []topology.GroupID, slot int
 
 // askOwners sends a barrier request to the owner at slot of each group. The
 // entries from startIndex on go ahead of it, which saves each owner a pull.
-func (l *Log) askOwners(groups []topology.GroupID, slot int, startIndex uint64) {
+func (t *Tracker) askOwners(groups []topology.GroupID, slot int, startIndex uint64) {
 	if len(groups) == 0 {
 		return
 	}
-	h := l.host
-	entries, request := l.buildEntries(startIndex, maxPushBytes), &wire.Barrier{Dependency: h.DependOn(h.Registry.Size())}
+	h := t.host
+	entries, request := t.buildPush(startIndex), &wire.Barrier{Dependency: h.DependOn(h.Registry.Size())}
 	for _, group := range groups {
 		h.Send(h.GetOwner(group, slot), entries)
 		h.Send(h.GetOwner(group, slot), request)
 	}
 }
 
-func (l *Log) handleBarrier(from host.Peer) {
-	if l.canVote() {
-		l.host.SendWhenDurable(from, &wire.BarrierReply{Size: l.host.Registry.Size(), Vector: *l.host.Vector})
-	}
-}
-
-func (l *Log) handleBarrierReply(from host.Peer, m *wire.BarrierReply) {
+// HandleReply counts a confirmation, and keeps it for a requester that uses this node as a relay.
+func (t *Tracker) HandleReply(from host.Peer, m *wire.BarrierReply) {
 	confirmation := wire.Confirmation{Node: from.Node, Reply: *m}
-	l.addConfirmation(confirmation)
-	l.queueConfirmation(confirmation)
+	t.addConfirmation(confirmation)
+	t.queueConfirmation(confirmation)
 }
 
-func (l *Log) addConfirmation(confirmation wire.Confirmation) {
-	layout := l.host.Layout
+func (t *Tracker) addConfirmation(confirmation wire.Confirmation) {
+	layout := t.host.Layout
 	group := layout.Group(confirmation.Node)
-	for _, entry := range l.barriers {
+	for _, entry := range t.entries {
 		index, found := entry.searchGroup(group)
 		if !found || confirmation.Reply.Size < entry.size {
 			continue
@@ -241,4 +268,14 @@ func (e *entryBarriers) endWait(index int) {
 		e.recordIfComplete(barrier)
 	}
 	e.waiting = slices.Delete(e.waiting, index, index+1)
+}
+
+// skipRetiredGroups ends the wait of an entry's barriers for retired groups. Their epochs were all
+// pruned, so they accept nothing, even if a restored log has yet to replay the prunes.
+func (t *Tracker) skipRetiredGroups(entry *entryBarriers) {
+	for index, waiting := range slices.Backward(entry.waiting) {
+		if t.members.GetAddressBook().IsRetired(t.host.Layout, waiting.group) {
+			entry.endWait(index)
+		}
+	}
 }

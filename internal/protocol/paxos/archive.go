@@ -1,4 +1,4 @@
-package registrylog
+package paxos
 
 import (
 	"bytes"
@@ -27,13 +27,13 @@ type waitingVote struct {
 }
 
 // sendWhenArchived sends reply, a vote for value, which the caller must not modify afterwards.
-func (l *Log) sendWhenArchived(to host.Peer, reply *wire.ProposalReply, value []byte) {
-	l.archive.waiting = &waitingVote{to, reply, value}
-	l.driveArchive()
+func (a *Acceptor) sendWhenArchived(to host.Peer, reply *wire.ProposalReply, value []byte) {
+	a.archive.waiting = &waitingVote{to, reply, value}
+	a.driveArchive()
 }
 
-func (l *Log) driveArchive() {
-	h, s := l.host, &l.archive
+func (a *Acceptor) driveArchive() {
+	h, s := a.host, &a.archive
 	vote, entry := s.waiting, new(registry.Entry)
 	if vote == nil || s.isWriting {
 		return
@@ -56,6 +56,6 @@ func (l *Log) driveArchive() {
 		} else {
 			s.waiting = nil // The proposer's resend repeats the write.
 		}
-		l.driveArchive()
+		a.driveArchive()
 	})
 }

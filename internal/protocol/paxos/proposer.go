@@ -1,18 +1,33 @@
-package registrylog
+package paxos
 
 import (
 	"crypto/sha256"
 	"time"
 
-	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
-	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
-type proposerState struct {
+// Log is the registry log, as the source and the destination of a Proposer's values.
+type Log interface {
+	// HasOwnWork reports whether BuildEntry has content of which only this node knows, and HasSharedWork whether it has any of which every owner knows.
+	HasOwnWork() bool
+	HasSharedWork() bool
+	// BuildEntry returns a value for the next entry, which is never of length 0.
+	BuildEntry() []byte
+	// AppendChosen extends host.Registry.
+	AppendChosen(entry []byte)
+}
+
+// Proposer gets the entries of one owner chosen.
+type Proposer struct {
+	host       *host.Host
+	acceptor   *Acceptor
+	log        Log
+	contention contentionState
+
 	// request is the outstanding phase, or nil.
 	request *wire.Proposal
 	since   time.Time
@@ -38,11 +53,25 @@ type proposerState struct {
 	hasWork   bool
 }
 
-func (l *Log) driveProposer() {
-	h, p := l.host, &l.proposer
-	if !l.isAcceptor() {
-		return
+// NewProposer returns the proposer of the owner that has acceptor.
+func NewProposer(h *host.Host, acceptor *Acceptor, log Log) *Proposer {
+	return &Proposer{host: h, acceptor: acceptor, log: log}
+}
+
+// IsBusy reports whether a phase is outstanding, or the register has a value to settle.
+func (p *Proposer) IsBusy() bool { return p.request != nil || p.acceptor.HasValue() }
+
+// FindProposedValue returns the value of the outstanding request with id, or nil.
+func (p *Proposer) FindProposedValue(id wire.RequestID) []byte {
+	if p.request == nil || p.request.ID != id {
+		return nil
 	}
+	return p.request.Value
+}
+
+// Drive starts or repeats a phase if that is due.
+func (p *Proposer) Drive() {
+	h := p.host
 	if incarnation := h.Vector[h.Slot]; p.incarnation != incarnation {
 		// A process that was resumed from a snapshot has forgotten what it proposed with its ballot.
 		p.incarnation, p.prepared, p.request = incarnation, wire.Ballot{}, nil
@@ -53,51 +82,51 @@ func (l *Log) driveProposer() {
 	switch {
 	case !h.IsDue(p.nextSend):
 	case p.request != nil:
-		l.sendProposal()
-	case !l.pollForWork():
-	case p.prepared != wire.Ballot{} && p.prepared == l.advanceAcceptor().Promised:
+		p.sendProposal()
+	case !p.pollForWork():
+	case p.prepared != wire.Ballot{} && p.prepared == p.acceptor.advanceRegister().Promised:
 		// The acceptors that promised had accepted nothing beyond that earlier index.
-		l.startPhase(p.prepared, l.buildEntry())
+		p.startPhase(p.prepared, p.log.BuildEntry())
 	default:
-		p.lastRound = max(p.lastRound, l.advanceAcceptor().Promised.Round) + 1
-		l.startPhase(wire.Ballot{Round: p.lastRound, Slot: uint8(h.Slot), Incarnation: h.Vector[h.Slot]}, nil)
+		p.lastRound = max(p.lastRound, p.acceptor.advanceRegister().Promised.Round) + 1
+		p.startPhase(wire.Ballot{Round: p.lastRound, Slot: uint8(h.Slot), Incarnation: h.Vector[h.Slot]}, nil)
 	}
 }
 
 // pollForWork reports whether this node should propose now. It also starts the takeover
 // delay when it first finds work that the preferred proposer knows of too.
-func (l *Log) pollForWork() bool {
-	p := &l.proposer
+func (p *Proposer) pollForWork() bool {
 	// Only this node knows of its updates and completed barriers.
-	if l.findNewUpdate() != nil || l.hasDueMarker() || l.findCandidate() != nil {
-		return !l.isEntryContested() || l.host.IsDue(p.idleSince.Add(l.getTakeoverDelay()))
+	if p.log.HasOwnWork() {
+		return !p.isEntryContested() || p.host.IsDue(p.idleSince.Add(p.GetTakeoverDelay()))
 	}
 	// Every acceptor knows of new proofs and of a proposal left unfinished.
 	hadWork := p.hasWork
-	p.hasWork = l.advanceAcceptor().HasValue() || l.proofs.unlogged.Len() > 0
+	p.hasWork = p.acceptor.HasValue() || p.log.HasSharedWork()
 	if !hadWork {
-		p.idleSince = l.host.Now
+		p.idleSince = p.host.Now
 	}
-	return p.hasWork && l.host.IsDue(p.idleSince.Add(l.getTakeoverDelay()))
+	return p.hasWork && p.host.IsDue(p.idleSince.Add(p.GetTakeoverDelay()))
 }
 
-func (l *Log) startPhase(ballot wire.Ballot, value []byte) {
-	h := l.host
-	l.proposer.since, l.proposer.tally = h.Now, quorum.Tally{}
-	l.proposer.promises, l.proposer.valueHash = promiseSet{}, sha256.Sum256(value)
-	l.proposer.request = &wire.Proposal{
+func (p *Proposer) startPhase(ballot wire.Ballot, value []byte) {
+	h := p.host
+	p.since, p.tally = h.Now, quorum.Tally{}
+	p.promises, p.valueHash = promiseSet{}, sha256.Sum256(value)
+	p.request = &wire.Proposal{
 		Dependency: h.DependOn(h.Registry.Size()), ID: h.NewRequestID(), Ballot: ballot, Value: value,
 	}
-	l.sendProposal()
+	p.sendProposal()
 }
 
-func (l *Log) sendProposal() {
-	l.proposer.nextSend = l.host.GetResendTime(l.proposer.since, resendInterval)
-	l.host.Broadcast(topology.RegistryGroup, l.proposer.tally.GetValid(), l.proposer.request)
+func (p *Proposer) sendProposal() {
+	p.nextSend = p.host.GetResendTime(p.since, resendInterval)
+	p.host.Broadcast(topology.RegistryGroup, p.tally.GetValid(), p.request)
 }
 
-func (l *Log) handleProposalReply(from host.Peer, m *wire.ProposalReply) {
-	h, p := l.host, &l.proposer
+// HandleReply counts an acceptor's reply.
+func (p *Proposer) HandleReply(from host.Peer, m *wire.ProposalReply) {
+	h := p.host
 	request := p.request
 	if request == nil || m.ID != request.ID || request.Checkpoint.Size != h.Registry.Size() || m.State.Index != h.Registry.Size() {
 		return
@@ -109,8 +138,8 @@ func (l *Log) handleProposalReply(from host.Peer, m *wire.ProposalReply) {
 		// Reusing the ballot would propose a second value for this index.
 		p.prepared = wire.Ballot{}
 		p.request, p.lastRound = nil, max(p.lastRound, m.State.Promised.Round)
-		l.contention.recordLatency(h.Now.Sub(p.since))
-		l.observeBallot(m.State.Promised)
+		p.contention.recordLatency(h.Now.Sub(p.since))
+		p.ObserveBallot(m.State.Promised)
 		return
 	}
 	if slot := h.Layout.Slot(from.Node); p.tally.Add(slot, &m.Vector) {
@@ -120,48 +149,35 @@ func (l *Log) handleProposalReply(from host.Peer, m *wire.ProposalReply) {
 		return
 	}
 	if isPhase2 {
-		l.contention.recordLatency(h.Now.Sub(p.since))
+		p.contention.recordLatency(h.Now.Sub(p.since))
 		p.prepared = request.Ballot
-		l.appendEntry(request.Value)
+		p.log.AppendChosen(request.Value)
 	} else {
-		l.endPhase1()
+		p.endPhase1()
 	}
 }
 
 // endPhase1 starts phase 2, unless the promises of a majority leave two values that may have been chosen.
-func (l *Log) endPhase1() {
-	h, p := l.host, &l.proposer
+func (p *Proposer) endPhase1() {
+	h := p.host
 	value, isDecided := p.promises.selectValue(h.Layout, p.tally.GetValid())
 	// A restore abandons chosen entries anyway, and replays them from the archives.
-	if !isDecided && !l.isRestorePending() {
-		if l.IsEntryAmbiguous() {
+	if !isDecided && !h.IsRestorePending() {
+		if p.IsEntryAmbiguous() {
 			h.Logger.Error("a reverted proposer has left two values for one registry entry, and either may have been chosen; "+
 				"unless a node has that entry, run `qcmesh restore --group 0`", "index", h.Registry.Size())
 		}
 		return
 	}
 	if value == nil {
-		value = l.buildEntry()
+		value = p.log.BuildEntry()
 	}
-	l.contention.recordLatency(h.Now.Sub(p.since))
-	l.startPhase(p.request.Ballot, value)
+	p.contention.recordLatency(h.Now.Sub(p.since))
+	p.startPhase(p.request.Ballot, value)
 }
 
 // IsEntryAmbiguous reports whether this node's phase 1 has every owner's promise, and still cannot select a value.
-func (l *Log) IsEntryAmbiguous() bool {
-	h, p := l.host, &l.proposer
-	return l.isAcceptor() && p.request != nil && len(p.request.Value) == 0 && p.tally.GetValid().Count() == h.Layout.Replicas
-}
-
-// buildEntry batches this node's work. The entry is empty if the only work was
-// to settle a register that no majority accepted.
-func (l *Log) buildEntry() []byte {
-	if candidate := l.findCandidate(); candidate != nil {
-		return candidate
-	}
-	entry := registry.Entry{Evidence: l.ListVerifiedProofs(maxProofsPerMessage), Markers: l.listCompleteBarriers()}
-	if w := l.findNewUpdate(); w != nil {
-		entry.Updates, entry.Extension = append(entry.Updates, w.newUpdate), w.extension
-	}
-	return codec.Append(nil, &entry)
+func (p *Proposer) IsEntryAmbiguous() bool {
+	h := p.host
+	return p.request != nil && len(p.request.Value) == 0 && p.tally.GetValid().Count() == h.Layout.Replicas
 }

@@ -1,4 +1,4 @@
-package registrylog
+package paxos
 
 import (
 	"time"
@@ -18,9 +18,9 @@ type contentionState struct {
 	latencies [2]time.Duration
 }
 
-// observeBallot notes that a proposer is using ballot for the next entry.
-func (l *Log) observeBallot(ballot wire.Ballot) {
-	h, p, c := l.host, &l.proposer, &l.contention
+// ObserveBallot notes that a proposer is using ballot for the next entry.
+func (p *Proposer) ObserveBallot(ballot wire.Ballot) {
+	h, c := p.host, &p.contention
 	switch size := h.Registry.Size(); {
 	case c.index != size || c.ballot == wire.Ballot{}:
 		c.index, c.changeCount = size, 0
@@ -34,20 +34,20 @@ func (l *Log) observeBallot(ballot wire.Ballot) {
 }
 
 // isEntryContested reports whether any proposer has begun the next entry.
-func (l *Log) isEntryContested() bool {
-	return l.contention.index == l.host.Registry.Size() && l.contention.ballot != wire.Ballot{}
+func (p *Proposer) isEntryContested() bool {
+	return p.contention.index == p.host.Registry.Size() && p.contention.ballot != wire.Ballot{}
 }
 
 func (c *contentionState) recordLatency(latency time.Duration) {
 	c.latencies = [2]time.Duration{latency, c.latencies[0]}
 }
 
-// getTakeoverDelay returns how long this node leaves work to the preferred proposer.
-func (l *Log) getTakeoverDelay() time.Duration {
-	c, replicas := &l.contention, l.host.Layout.Replicas
+// GetTakeoverDelay returns how long this node leaves work to the preferred proposer.
+func (p *Proposer) GetTakeoverDelay() time.Duration {
+	c, replicas := &p.contention, p.host.Layout.Replicas
 	step := takeoverStep + 2*min(c.latencies[0], c.latencies[1])
-	for count := c.changeCount; count > 0 && step < maxTakeoverStep && l.isEntryContested(); count-- {
+	for count := c.changeCount; count > 0 && step < maxTakeoverStep && p.isEntryContested(); count-- {
 		step *= 2
 	}
-	return time.Duration((l.host.Slot-l.proposer.preferredSlot+replicas)%replicas) * min(step, maxTakeoverStep)
+	return time.Duration((p.host.Slot-p.preferredSlot+replicas)%replicas) * min(step, maxTakeoverStep)
 }

@@ -1,4 +1,4 @@
-package registrylog
+package proofpool
 
 import (
 	"container/list"
@@ -11,7 +11,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
-// proofSender sends each verified proof once. It repeats at most maxProofsPerMessage of
+// proofSender sends each verified proof once. It repeats at most MaxProofsPerMessage of
 // them at a time, so that thousands of pending proofs cannot flood the network.
 type proofSender struct {
 	// own has the unlogged proofs that this node must get into the log, in the
@@ -41,10 +41,10 @@ type submitter struct {
 }
 
 // startSubmitting makes this node responsible for getting proof into the log.
-func (l *Log) startSubmitting(proof *pendingProof) {
-	s := &l.proofs.sender
+func (p *Pool) startSubmitting(proof *pendingProof) {
+	s := &p.sender
 	if proof.ownElement == nil {
-		proof.ownElement, proof.lastSend = s.own.PushBack(proof), l.host.Now
+		proof.ownElement, proof.lastSend = s.own.PushBack(proof), p.host.Now
 		s.unsubmitted = append(s.unsubmitted, proof)
 	}
 }
@@ -70,7 +70,7 @@ func buildProofMessages(proofs []*pendingProof) []*wire.Proofs {
 		}
 	}
 	var messages []*wire.Proofs
-	for chunk := range slices.Chunk(unlogged, maxProofsPerMessage) {
+	for chunk := range slices.Chunk(unlogged, MaxProofsPerMessage) {
 		messages = append(messages, &wire.Proofs{Evidence: chunk})
 	}
 	return messages
@@ -78,21 +78,21 @@ func buildProofMessages(proofs []*pendingProof) []*wire.Proofs {
 
 // pushProofs submits new proofs and floods them, so that they take effect even
 // while the registry group is down.
-func (l *Log) pushProofs() {
-	s := &l.proofs.sender
+func (p *Pool) pushProofs() {
+	s := &p.sender
 	for _, message := range buildProofMessages(s.unsubmitted) {
-		l.host.Broadcast(topology.RegistryGroup, 0, message)
+		p.host.Broadcast(topology.RegistryGroup, 0, message)
 	}
 	isOrigin := slices.ContainsFunc(s.unpushed, func(proof *pendingProof) bool { return proof.ownElement != nil })
 	for _, message := range buildProofMessages(s.unpushed) {
-		l.flood(message, isOrigin)
+		p.members.Flood(message, isOrigin)
 	}
 	s.unpushed, s.unsubmitted = nil, nil
 }
 
-// resendProofs repeats the own proofs that have waited longest.
-func (l *Log) resendProofs() {
-	h, s := l.host, &l.proofs.sender
+// ResendProofs repeats the own proofs that have waited longest.
+func (p *Pool) ResendProofs() {
+	h, s := p.host, &p.sender
 	if !h.IsDue(s.nextResend) {
 		return
 	}
@@ -106,10 +106,10 @@ func (l *Log) resendProofs() {
 	}
 }
 
-// repeatProofs repairs lost floods. Successive calls send successive proofs.
-func (l *Log) repeatProofs(to host.Peer) {
-	for _, message := range buildProofMessages(rotateProofs(&l.proofs.unlogged, func(*pendingProof) bool { return true })) {
-		l.host.Send(to, message)
+// RepeatProofs repairs lost floods. Successive calls send successive proofs.
+func (p *Pool) RepeatProofs(to host.Peer) {
+	for _, message := range buildProofMessages(rotateProofs(&p.unlogged, func(*pendingProof) bool { return true })) {
+		p.host.Send(to, message)
 	}
 }
 
@@ -117,7 +117,7 @@ func (l *Log) repeatProofs(to host.Peer) {
 // its back, and returns them. It stops at the first proof that is not due.
 func rotateProofs(queue *list.List, isDue func(*pendingProof) bool) []*pendingProof {
 	var proofs []*pendingProof
-	for range min(queue.Len(), maxProofsPerMessage) {
+	for range min(queue.Len(), MaxProofsPerMessage) {
 		proof := queue.Front().Value.(*pendingProof)
 		if !isDue(proof) {
 			break
@@ -128,20 +128,21 @@ func rotateProofs(queue *list.List, isDue func(*pendingProof) bool) []*pendingPr
 	return proofs
 }
 
-func (l *Log) handleProofs(from host.Peer, m *wire.Proofs) {
-	l.JoinProofs(from.Node, m.Evidence)
-	if l.host.Group != topology.RegistryGroup {
+// HandleProofs joins the proofs of m. A registry owner also notes who waits for them.
+func (p *Pool) HandleProofs(from host.Peer, m *wire.Proofs) {
+	p.JoinProofs(from.Node, m.Evidence)
+	if p.host.Group != topology.RegistryGroup {
 		return
 	}
 	added := submitter{peer: from}
 	for index := range m.Evidence {
-		proof := l.proofs.bySigner[m.Evidence[index].PublicKey]
-		if proof != nil && !proof.isStored() && proof.submitterCount < l.host.Layout.Replicas {
+		proof := p.bySigner[m.Evidence[index].PublicKey]
+		if proof != nil && !proof.isStored() && proof.submitterCount < p.host.Layout.Replicas {
 			proof.submitterCount++
 			added.lastProof = proof
 		}
 	}
-	s := &l.proofs.sender
+	s := &p.sender
 	if added.lastProof != nil {
 		s.submitters = append(slices.DeleteFunc(s.submitters, func(known submitter) bool { return known.peer == from }), added)
 	}
@@ -151,15 +152,14 @@ func (s *proofSender) removeServedSubmitters() {
 	s.submitters = slices.DeleteFunc(s.submitters, func(known submitter) bool { return known.lastProof.isStored() })
 }
 
-func (l *Log) listSubmitters() []host.Peer {
+// ListSubmitters returns the nodes at which a request probably waits for the next entries.
+func (p *Pool) ListSubmitters() []host.Peer {
 	var peers []host.Peer
-	for _, known := range l.proofs.sender.submitters {
+	for _, known := range p.sender.submitters {
 		peers = append(peers, known.peer)
 	}
 	return peers
 }
 
-// hasProofWork reports whether a timeout about an unlogged proof is running.
-func (l *Log) hasProofWork() bool {
-	return l.proofs.sender.own.Len() > 0 || l.isAcceptor() && l.proofs.unlogged.Len() > 0
-}
+// IsSubmitting reports whether this node must get a proof into the log, and so has a resend pending.
+func (p *Pool) IsSubmitting() bool { return p.sender.own.Len() > 0 }

@@ -1,4 +1,4 @@
-package registrylog
+package paxos
 
 import (
 	"math/bits"
