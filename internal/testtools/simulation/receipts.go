@@ -67,6 +67,9 @@ func (s *service) checkSignedVote(sender *node, vote *clientwire.Vote) {
 	added, signed := &signedVote{requestID: vote.ID}, s.exchanges[vote.ID].buildCertificate()
 	requireDecoded(vote.Attestation, codec.Decode(vote.Attestation, &added.Attestation))
 	added.FillFromVote(&signed, vote.GetLayout(), sender.id, vote)
+	if vote.HasAddedOwner && len(added.Vote.Owners) == vote.Replicas {
+		return // The group grew while the vote waited for its signature. No checker accepts such a vote.
+	}
 	for _, receiver := range s.mesh.services {
 		for _, earlier := range receiver.signedVotes {
 			if earlier.requestID != vote.ID && canShareReceipt(&earlier.Attestation, &added.Attestation) {
