@@ -14,6 +14,7 @@ Decisions:
 - [The time and client of a mark](decisions/mark-audit-fields.md)
 - [Recovery, copying and witnesses](decisions/recovery.md)
 - [Voting before the copy ends](decisions/early-votes.md)
+- [Splitting `registrylog.Log`](decisions/registrylog-split.md)
 - [Refilling from one peer's log](decisions/refill.md)
 - [Detecting wrong disks and rollbacks](decisions/rollback-detection.md)
 - [Stray copies and backups that a restore abandoned](decisions/stray-copies.md)
@@ -514,6 +515,7 @@ Decisions:
 - [Signatures without IFMA: fewer lanes, double precision, one inversion](decisions/signature-fma.md)
 - [Key tables before the first signature](decisions/key-tables.md)
 - [The client checks the signatures, and owners store them unverified](decisions/client-prechecks.md)
+- [Key tables of 1.5 KiB](decisions/compact-key-tables.md)
 - [Signature review](decisions/signature-review.md)
 - [Signatures in a server: new keys and cold caches](decisions/signature-server-cost.md)
 - [Signature verification: comb tables on eight lanes](decisions/signature-verification.md)
