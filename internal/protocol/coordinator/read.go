@@ -81,7 +81,7 @@ func (c *Coordinator) startRead(key certificate.Key, isReadOnly bool, done func(
 			recordKey := storage.Key{Space: epoch.ID, Round: key.Round}
 			r := &read{
 				request:    &wire.Read{Dependency: h.DependOn(epoch.Version), ID: h.NewRecordRequestID(recordKey, certificate.Digest{}), Key: recordKey},
-				view:       RecordView{Members: epoch.Members, Group: epoch.Stripes.Locate(key), Unlogged: c.log.GetUnlogged(epoch)},
+				view:       RecordView{Members: epoch.Members, Group: epoch.Stripes.Locate(key), Unlogged: c.log.Proofs.GetUnlogged(epoch)},
 				deadline:   h.Now.Add(RequestTimeout),
 				settleAt:   h.Now.Add(allOwnersTimeout),
 				done:       done,
@@ -174,7 +174,7 @@ func (c *Coordinator) revisitReads() {
 		if c.finishRead(r) {
 			return true
 		}
-		if c.host.IsDue(r.deadline) {
+		if c.host.IsDue(r.deadline) || c.host.Err() != nil {
 			r.done(nil, fmt.Errorf("%w: no majority of group %d answered", host.ErrUnavailable, r.view.Group))
 			return true
 		}
