@@ -165,6 +165,11 @@ func (h *Host) GetUnsyncedSize() storage.Position {
 	return size - min(size, h.unsyncedBatchSize)
 }
 
+// MayLackMetadata reports whether a salvage with damage, which may be nil, may have lost more than records of decision keys.
+func MayLackMetadata(damage *storage.Damage) bool {
+	return damage == nil || slices.ContainsFunc(damage.Lost, func(lost storage.Summary) bool { return lost.Key.Space >= FirstMetadataSpace })
+}
+
 // GetProgressEnd returns the end of the last Put.
 func (h *Host) GetProgressEnd() storage.Position { return h.progressEnd }
 

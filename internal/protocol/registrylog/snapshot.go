@@ -90,7 +90,7 @@ func (e *EntryStore) loadSnapshot() {
 	}
 	// A salvage may have lost entries that precede the snapshot. Peers will pull those from
 	// this node, so it must notice the gap and pull them first, now or after any later start.
-	if h.Store.GetOrigin() == storage.OriginSalvaged {
+	if h.Store.GetOrigin() == storage.OriginSalvaged && host.MayLackMetadata(h.Store.GetDamage()) {
 		s.mustEraseHeader = true
 		return
 	}

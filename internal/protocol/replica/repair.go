@@ -48,8 +48,7 @@ func (r *Replica) loadRepair() (end storage.Position, isComplete bool) {
 	h, s := r.host, &r.repair
 	h.Load(repairKey, s)
 	damage := h.Store.GetDamage()
-	if damage == nil || len(s.lost)+len(damage.Lost) > storage.MaxLostRecordCount ||
-		slices.ContainsFunc(damage.Lost, func(lost storage.Summary) bool { return lost.Key.Space >= host.FirstMetadataSpace }) {
+	if host.MayLackMetadata(damage) || len(s.lost)+len(damage.Lost) > storage.MaxLostRecordCount {
 		return h.GetDurableEnd(), h.Store.GetOrigin() == storage.OriginFormatted
 	}
 	s.lost = append(s.lost, damage.Lost...)

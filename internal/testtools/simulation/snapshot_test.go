@@ -127,6 +127,20 @@ func TestSalvageBeforeASnapshotPullsTheLostEntry(t *testing.T) {
 	})
 }
 
+func TestSalvageKeepsTheSnapshotOnlyIfItLostNoMetadata(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) {
+		s.appendUntilSnapshot()
+		for _, losesEntry := range []bool{false, true} {
+			n := s.nodes[0]
+			n.restartFrom(n.current.damageRecords(func(stored *logRecord) bool {
+				return stored.Key.Space < host.FirstMetadataSpace || losesEntry && stored.Key == storage.Key{Space: host.SpaceRegistryLog}
+			}))
+			s.expectStartFromSnapshot(n, !losesEntry)
+			s.waitUntilSettled()
+		}
+	})
+}
+
 // flipMiddleBit returns the image with a change in each record that matches.
 func (i image) flipMiddleBit(matches func(storage.Key) bool) image {
 	i.records = slices.Clone(i.records)
