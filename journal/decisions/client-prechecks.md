@@ -121,7 +121,7 @@ Prechecks stayed off by default after these runs.
 ## The cause
 
 A profile at overload showed that only 22% of the votes were unchecked. The client checked every offered certificate with curve25519-voi, which took 68% of its CPU, and left a certificate to the owners
-whenever four checks per thread were open. The prototype's clients had not been short of CPU. Re-verification by anti-entropy, the first suspect, was under 0.1% of an owner's profile, and the generator signs before its timed part.
+whenever four checks per thread were open. Re-verification by anti-entropy, the first suspect, was under 0.1% of an owner's profile, and the generator signs before its timed part.
 
 The fix is the node's verifier in the client, with one cache per process. The public packages therefore now link the signature assembly. P9 already relied on that code, in the owners.
 
@@ -171,13 +171,13 @@ The gateway's own CPU rose from about 62 µs per call to 73 with IFMA, and to 10
 
 ## Decision
 
-**A client checks a certificate if at most four of its signers lack a table.** Otherwise the owners check it, and the client builds the tables meanwhile. That is no slower than a check by the owners on any CPU, so it needs no signal of load.
+**A client checks a certificate if at most four of its signers lack a table.** Otherwise the owners check it, and the client builds the tables meanwhile. That takes about as long as a check by the owners, so it needs no signal of load.
 `Submit` checks on a worker, because a check on the caller's goroutine delayed the caller's next calls. Allowing four missing tables raised the unchecked votes of a 7 s run from 81 to 84%, on different machines.
 
 | Rejected | Why |
 |---|---|
 | Checking everything (`bench/rejected/precheck-every-certificate.patch`) | p99 was higher, for 3% less verifier CPU. |
-| Checking while the owners vote (`precheck-while-voting.patch`) | No lower p99. The mix has invalid certificates, so owners caught honest clients as forgers, and checked all their requests. |
+| Checking while the owners vote (`precheck-while-voting.patch`) | No lower p99. The mix has invalid certificates, which make honest clients forgers: unchecked votes fell from 81% to 66 to 69%. |
 | Dividing the signatures among owners (`divide-signatures.patch`) | Three liars and one honest owner would accept a forgery, against P9. It also saved only half as much. |
 | Prechecks only while owners report load | Not built: at 3,000 a second it is the first row. |
 | A tombstone for a forged record | Erasing one lets an owner copy it again without end, and a tombstone is a further state. Leaving the record in place needs neither. |
