@@ -53,7 +53,7 @@ func newBackupCreateCommand(global *globalOptions) *cobra.Command {
 			return err
 		}
 		defer mesh.Close()
-		progress, err := writer.Update(ctx, mesh.NewExporter())
+		progress, err := writer.Update(ctx, admin.NewExporter(mesh))
 		if err != nil {
 			return err
 		}

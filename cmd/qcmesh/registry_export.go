@@ -34,7 +34,7 @@ func newRegistryExportCommand(global *globalOptions) *cobra.Command {
 		}}
 		var checkpoint registry.Checkpoint
 		err := writeOutput(*path, format, func(output io.Writer) (err error) {
-			checkpoint, err = mesh.ExportRegistry(ctx, output, earlier)
+			checkpoint, err = admin.ExportRegistry(ctx, mesh, output, earlier)
 			return err
 		})
 		if errors.Is(err, admin.ErrLogDiverges) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 )
 
@@ -30,34 +31,6 @@ func (a *Admin) reviewAdoption(book *topology.AddressBook) error {
 		return nil
 	}
 	return err
-}
-
-// reviewForeignKeys fails unless the operator has adopted or reinstated each node for which plan has a valid key
-// from another copy of the admin directory. It gives the adopted ones their addresses in discarded.
-func (a *Admin) reviewForeignKeys(plan *rotationPlan, discarded *topology.AddressBook, reinstated []topology.NodeID) error {
-	foreign := slices.Concat(a.mesh.AddressBook.ListForeignNodes(&plan.book), a.listOwnersOfGroups(plan.keptGroups))
-	plan.foreignNodes = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(foreign))), func(node topology.NodeID) bool {
-		address := plan.book.Find(node)
-		return address.IsRetired() || address.Keys.AwaitsReplacement || slices.Contains(plan.unusedGroups, a.getGroup(node))
-	})
-	adopted := plan.book.Clone()
-	for _, node := range plan.foreignNodes {
-		if discarded.Has(node) && discarded.GetKeys(node).MinGeneration == plan.book.GetKeys(node).MinGeneration {
-			address, planned := *discarded.Find(node), plan.book.Find(node)
-			address.Keys, address.MinProgress = planned.Keys, planned.MinProgress
-			*adopted.Find(node) = address
-		}
-		if slices.Contains(a.AdoptedNodes, node) {
-			*plan.book.Find(node) = *adopted.Find(node)
-			a.ReportProgress("Adopting from another copy of the admin directory:%s", formatBookEntries(adopted, []topology.NodeID{node}))
-		}
-	}
-	if unnamed := omitNodes(plan.foreignNodes, slices.Concat(a.AdoptedNodes, reinstated)); len(unnamed) > 0 {
-		return fmt.Errorf("the rotation would keep keys that this admin directory did not issue:%s\n"+
-			"name each of %s in --adopt if you issued its key with another copy, or else in --reinstate, which revokes that key and issues a new one",
-			formatBookEntries(adopted, unnamed), formatNodeList(unnamed))
-	}
-	return nil
 }
 
 // omitNodes returns a copy of nodes without those in omitted.
@@ -95,4 +68,26 @@ func formatBookEntries(book *topology.AddressBook, nodes []topology.NodeID) stri
 		fmt.Fprintf(&text, "\n  %s: API %q, peer %q, %s", node, address.API, address.Peer, key)
 	}
 	return text.String()
+}
+
+// ImportAddressBook adopts signed if it is newer than the admin directory's book, under the rules for a book from the mesh.
+// It contacts no node, and returns the version that the directory has afterwards. The caller holds the directory's lock.
+func (a *Admin) ImportAddressBook(signed authority.Signed) (version uint64, err error) {
+	book, err := topology.OpenAddressBook(a.mesh.Genesis.Anchor, nil, signed)
+	if err != nil {
+		return 0, err
+	}
+	older, newer := book, &a.mesh.AddressBook
+	isNewer := book.Version > newer.Version
+	if isNewer {
+		older, newer = newer, older
+	}
+	// A rotation may have discarded a book of an earlier generation.
+	if err := newer.CheckIncludes(older); err != nil && topology.IsSameGeneration(older.Version, newer.Version) {
+		return 0, fmt.Errorf("version %d is no successor of version %d: it %w; use the newest copy of the admin directory", newer.Version, older.Version, err)
+	}
+	if isNewer {
+		err = a.mesh.AdoptAddressBook(signed, a.reviewAdoption)
+	}
+	return a.mesh.AddressBook.Version, err
 }

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
@@ -49,4 +50,26 @@ func (o *Observer) listRollbackNotes(statuses []statusReply) (notes []string) {
 		notes = append(notes, fmt.Sprintf("groups of %d %s; groups of %d tolerate one", replicas, intolerance, meshdirectory.DefaultReplicas))
 	}
 	return notes
+}
+
+// describeOutage says why `qcmesh resume` has not made an unavailable group decide.
+func (g *GroupStatus) describeOutage() error {
+	if g.NeedsRestore {
+		return fmt.Errorf("group %d does not decide: %s", g.ID, g.Advice)
+	}
+	if g.NeedsResume {
+		return fmt.Errorf("group %d waits for a new statement, because an owner has started or paused since the command began; check its machines, and run the command again", g.ID)
+	}
+	var cause, staleAdvice string
+	for _, node := range slices.Backward(g.Nodes) {
+		if node.Error != "" {
+			cause = node.ID + " does not answer: " + node.Error
+		} else if !node.Ready && cause == "" {
+			cause = node.ID + " waits for " + node.WaitingFor
+		}
+		if node.KnownStale {
+			staleAdvice = "; the disk of " + node.ID + " is known to be stale, so start the other owners or run `qcmesh restore`"
+		}
+	}
+	return fmt.Errorf("group %d does not decide: %s%s", g.ID, cause, staleAdvice)
 }

@@ -71,7 +71,7 @@ func (a *Admin) RetireCAs(ctx context.Context, skipNodes bool, confirm ConfirmFu
 	}
 	config := tlsCredentials.ClientConfig()
 	config.RootCAs = trust.Pool
-	a.http = newHTTPClient(rejectRevokedServers(config, &a.addresses))
+	a.useTLS(config)
 	// A node that is not ready lists its callers only for the holder of the authority key.
 	if mesh, err := meshdirectory.LoadMesh(a.mesh.Directory); err == nil {
 		a.identity, a.mesh.Authority = tlsCredentials.Identity(), mesh.Authority
@@ -97,8 +97,8 @@ func (a *Admin) waitForAnswers(ctx context.Context) error {
 		return err
 	}
 	return a.waitForNodes(ctx, a.listNodes(), func(status *qcmeshv1.GetStatusResponse) error {
-		if status.AddressBookVersion > a.book.version {
-			return fmt.Errorf("its address book has version %d, expected at most %d; run the command again", status.AddressBookVersion, a.book.version)
+		if status.AddressBookVersion > a.addresses.Version {
+			return fmt.Errorf("its address book has version %d, expected at most %d; run the command again", status.AddressBookVersion, a.addresses.Version)
 		}
 		return nil
 	})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -25,10 +24,13 @@ const (
 	surveyTimeoutPerNode = 10 * time.Millisecond
 )
 
-var errRejected = errors.New("rejects the request")
+// FinalError ends waitUntil at once, also if it is wrapped.
+type FinalError string
 
-// finalErrors end waitUntil.
-var finalErrors = []error{errRejected, errUnprovenLog, errSelectionChanged, errUndecidedGroups}
+func (e FinalError) Error() string { return string(e) }
+
+// errRejected marks a node's answer that no retry changes.
+const errRejected FinalError = "rejects the request"
 
 // method is a method expression of nodeClient.
 type method[Request, Response any] func(nodeClient, context.Context, *Request) (*Response, error)
@@ -95,7 +97,7 @@ func (o *Observer) startTimeout(ctx context.Context) (context.Context, context.C
 	return context.WithTimeoutCause(ctx, o.Timeout, fmt.Errorf("timeout after %s", o.Timeout))
 }
 
-// waitUntil repeats check until it passes, or fails with one of finalErrors. It never
+// waitUntil repeats check until it passes, or fails with a FinalError. It never
 // succeeds once ctx is done, because canceled calls look like stopped nodes to check.
 func (o *Observer) waitUntil(ctx context.Context, check func() error) error {
 	timeout, cancel := o.startTimeout(ctx)
@@ -105,7 +107,7 @@ func (o *Observer) waitUntil(ctx context.Context, check func() error) error {
 		if failure == nil {
 			return context.Cause(ctx)
 		}
-		if slices.ContainsFunc(finalErrors, func(final error) bool { return errors.Is(failure, final) }) {
+		if errors.As(failure, new(FinalError)) {
 			return failure
 		}
 		select {

@@ -35,7 +35,7 @@ func (a *Admin) confirmCARetirement(ctx context.Context, trust *credentials.Trus
 	if err != nil {
 		return err
 	}
-	revoked, err := a.listJournalRevocations()
+	revoked, err := a.journal.listRevocations()
 	if err != nil {
 		return err
 	}

@@ -22,8 +22,8 @@ func (a *Admin) fetchSignedBooks(ctx context.Context) (books []*topology.Address
 		return nil
 	}
 	observer := a.Observer
-	observer.http = newHTTPClient(rejectRevokedServers(tlsCredentials.ClientConfig(), &a.addresses))
-	defer observer.http.CloseIdleConnections()
+	observer.useTLS(tlsCredentials.ClientConfig())
+	defer observer.Close()
 	ctx, cancel := a.startCallTimeout(ctx, bookFetchTimeout, a.listNodes()...)
 	defer cancel()
 	for _, group := range a.listGroups() {

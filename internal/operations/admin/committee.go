@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"encoding/base64"
 	"fmt"
 
@@ -11,20 +10,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/model/verdict"
 )
-
-// EpochName identifies a committee epoch.
-type EpochName struct {
-	Committee string `json:"committee"`
-	Epoch     uint64 `json:"epoch,string"`
-}
-
-func getEpochName(epoch *registry.Epoch) EpochName {
-	return EpochName{Committee: epoch.Name, Epoch: epoch.Number}
-}
-
-func (n EpochName) compare(other EpochName) int {
-	return cmp.Or(cmp.Compare(n.Committee, other.Committee), cmp.Compare(n.Epoch, other.Epoch))
-}
 
 // CommitteeState says whether a committee epoch can get a certificate accepted.
 type CommitteeState string

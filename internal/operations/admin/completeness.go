@@ -63,7 +63,7 @@ func (s *listScope) followsRestores(state *registry.State) bool {
 // assessCompleteness updates state, and completes result, which has the IncompleteGroups and the PrunedThrough of a finished scan.
 func (a *Admin) assessCompleteness(ctx context.Context, state *registry.State, scope listScope, result *Completeness) error {
 	// The journal is read before the log, or else a concurrent update would look like a rollback.
-	journal, journalErr := a.readJournalIndex()
+	journal, journalErr := a.journal.readIndex()
 	seen, err := a.readSeenLog()
 	if err != nil {
 		return err

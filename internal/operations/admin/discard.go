@@ -191,7 +191,7 @@ func (p *rotationPlan) classifyPendingGroups(layout topology.Layout, pending []t
 // surveyAddedNodes returns a copy of a that has the addresses of planned and the further ones of discarded, and statuses with those of the added nodes.
 // These may be a thief's, so their replies discard none of statuses, and neither their errors nor their books stop the rotation.
 func (a *Admin) surveyAddedNodes(ctx context.Context, planned, discarded *topology.AddressBook, statuses []statusReply) (*Admin, []statusReply) {
-	extended := &Admin{Observer: a.Observer, mesh: a.mesh, identity: a.identity}
+	extended := a.clone()
 	extended.addresses, extended.layout = *planned, planned.GetLayout(a.mesh.Genesis.Replicas)
 	extended.addresses.Extend(discarded)
 	joined := slices.Concat(statuses, extended.fetchStatuses(ctx, omitNodes(extended.addresses.ListMembers(), a.addresses.ListMembers())))
@@ -297,4 +297,32 @@ func (a *Admin) retireUnusedGroups(ctx context.Context, groups []topology.GroupI
 		return "", fmt.Errorf("the rotation is complete, but groups %v of the discarded address book need `qcmesh topology drain` and `retire`: %w", groups, err)
 	}
 	return fmt.Sprintf("groups %v of the discarded address book had no records, and are retired", groups), nil
+}
+
+// reviewForeignKeys fails unless the operator has adopted or reinstated each node for which plan has a valid key
+// from another copy of the admin directory. It gives the adopted ones their addresses in discarded.
+func (a *Admin) reviewForeignKeys(plan *rotationPlan, discarded *topology.AddressBook, reinstated []topology.NodeID) error {
+	foreign := slices.Concat(a.mesh.AddressBook.ListForeignNodes(&plan.book), a.listOwners(plan.keptGroups...))
+	plan.foreignNodes = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(foreign))), func(node topology.NodeID) bool {
+		address := plan.book.Find(node)
+		return address.IsRetired() || address.Keys.AwaitsReplacement || slices.Contains(plan.unusedGroups, a.getGroup(node))
+	})
+	adopted := plan.book.Clone()
+	for _, node := range plan.foreignNodes {
+		if discarded.Has(node) && discarded.GetKeys(node).MinGeneration == plan.book.GetKeys(node).MinGeneration {
+			address, planned := *discarded.Find(node), plan.book.Find(node)
+			address.Keys, address.MinProgress = planned.Keys, planned.MinProgress
+			*adopted.Find(node) = address
+		}
+		if slices.Contains(a.AdoptedNodes, node) {
+			*plan.book.Find(node) = *adopted.Find(node)
+			a.ReportProgress("Adopting from another copy of the admin directory:%s", formatBookEntries(adopted, []topology.NodeID{node}))
+		}
+	}
+	if unnamed := omitNodes(plan.foreignNodes, slices.Concat(a.AdoptedNodes, reinstated)); len(unnamed) > 0 {
+		return fmt.Errorf("the rotation would keep keys that this admin directory did not issue:%s\n"+
+			"name each of %s in --adopt if you issued its key with another copy, or else in --reinstate, which revokes that key and issues a new one",
+			formatBookEntries(adopted, unnamed), formatNodeList(unnamed))
+	}
+	return nil
 }

@@ -43,7 +43,7 @@ type archivedUpdate struct {
 // checkDisputedUpdates fails unless each disputed update is in the longest checked log, or one of its holders is in options.ConfirmedLogs.
 // It reports whether it has relied on that option.
 func (a *Admin) checkDisputedUpdates(ctx context.Context, statuses []statusReply, options RestoreOptions) (usesConfirmation bool, err error) {
-	index, err := a.readJournalIndex()
+	index, err := a.journal.readIndex()
 	if err != nil {
 		return false, err
 	}
@@ -52,7 +52,7 @@ func (a *Admin) checkDisputedUpdates(ctx context.Context, statuses []statusReply
 		return false, err
 	}
 	// A concurrent command writes the journal before it sends an update.
-	if index, err = a.readJournalIndex(); err != nil {
+	if index, err = a.journal.readIndex(); err != nil {
 		return false, err
 	}
 	for hash, update := range s.updates {
@@ -184,9 +184,11 @@ func (s *archiveSurvey) listOwners(slots bitset.Set) []topology.NodeID {
 
 // withJournalCopy returns an Admin whose journal is a copy in the empty directory.
 func (a *Admin) withJournalCopy(directory string) (*Admin, error) {
-	files, err := a.listJournalFiles()
+	files, err := a.journal.listFiles()
 	if err == nil && len(files) > 0 {
-		err = os.CopyFS(directory, os.DirFS(a.getJournalDirectory()))
+		err = os.CopyFS(directory, os.DirFS(a.journal.directory))
 	}
-	return &Admin{Observer: a.Observer, mesh: a.mesh, identity: a.identity, journalDirectory: directory}, err
+	copied := a.clone()
+	copied.journal = newJournal(directory, a.mesh.Genesis.Anchor)
+	return copied, err
 }

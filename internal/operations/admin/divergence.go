@@ -11,9 +11,6 @@ import (
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
-// errDivergentBook marks a newer address book that lacks a change of the admin directory's.
-var errDivergentBook = errors.New("is from another copy of the admin directory")
-
 // unknownBook is a node's address book with a change that the admin directory lacks.
 type unknownBook struct {
 	*topology.AddressBook
@@ -110,7 +107,7 @@ func (a *Admin) mergeAddressBooks(ctx context.Context, statuses []statusReply) (
 		return false, err
 	}
 	a.useOwnAddressBook()
-	a.ReportProgress("warning: the nodes have address books from two copies of the admin directory; version %d has the changes of both", a.book.version)
+	a.ReportProgress("warning: the nodes have address books from two copies of the admin directory; version %d has the changes of both", a.addresses.Version)
 	return true, nil
 }
 
@@ -122,4 +119,30 @@ func (a *Admin) warnAboutRepeatedReplacements(book, other *topology.AddressBook)
 			a.ReportProgress("warning: the address books have the key generations %d and %d for %s, and a merge keeps %d; replace the node again if its newest machine exits", first, second, node, kept)
 		}
 	}
+}
+
+// adoptAddressBook gives the admin directory the mesh's newest address book, and returns the statuses of its nodes.
+func (a *Admin) adoptAddressBook(ctx context.Context) ([]statusReply, error) {
+	current, statuses, err := a.surveyMesh(ctx)
+	if previous := a.mesh.AddressBook.Version; err == nil && current.addresses.Version > previous {
+		if err := a.mesh.AdoptAddressBook(current.book.signed, a.reviewAdoption); err != nil {
+			return nil, err
+		}
+		a.Observer = *current
+		a.ReportProgress("warning: the admin directory had address book version %d, and has adopted version %d from the mesh", previous, a.addresses.Version)
+	}
+	return statuses, err
+}
+
+// isMeshVisible reports whether a majority of every unretired group has answered, and so
+// a node with each change that has reached a majority of any group.
+func (a *Admin) isMeshVisible(statuses []statusReply) bool {
+	answering := a.listAnsweringGroups(statuses)
+	return !slices.ContainsFunc(statuses, func(status statusReply) bool {
+		return !errors.Is(status.err, errRetired) && !slices.Contains(answering, a.layout.Group(status.node))
+	})
+}
+
+func (a *Admin) listAnsweringGroups(statuses []statusReply) []topology.GroupID {
+	return a.listGroupsWithMajority(statuses, func(status *qcmeshv1.GetStatusResponse) bool { return status != nil })
 }

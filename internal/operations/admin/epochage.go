@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -142,4 +143,13 @@ func (r *ageReader) fetchOwnerAges(ctx context.Context, scan groupScan) (owners 
 		owners, r.resumeTokens[scan.group][slot] = append(owners, agesBySlot[slot]), endTokens[slot]
 	}
 	return owners, err
+}
+
+// buildEpochScan returns a request for the marks of at least epochs, and their groups.
+func buildEpochScan(state *registry.State, epochs []SupersededEpoch) (*qcmeshv1.ScanMarksRequest, []topology.GroupID) {
+	isSelected := make(map[uint32]bool, len(epochs))
+	for _, epoch := range epochs {
+		isSelected[epoch.id] = true
+	}
+	return buildRangeScan(state, func(id uint32) bool { return isSelected[id] })
 }

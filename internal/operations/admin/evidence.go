@@ -84,13 +84,13 @@ func CheckEvidence(proof *certificate.Evidence, mesh string) error {
 }
 
 // ImportEvidence returns once the signers of proofs are quarantined.
-func (a *Admin) ImportEvidence(ctx context.Context, proofs []*certificate.Evidence) error {
+func (o *Observer) ImportEvidence(ctx context.Context, proofs []*certificate.Evidence) error {
 	for batch := range slices.Chunk(proofs, importBatchSize) {
 		request := &qcmeshv1.ImportEvidenceRequest{}
 		for _, proof := range batch {
 			request.Evidence = append(request.Evidence, apiconvert.EvidenceToProto(proof))
 		}
-		if err := callUntilStored(ctx, &a.Observer, nodeClient.ImportEvidence, request); err != nil {
+		if err := callUntilStored(ctx, o, nodeClient.ImportEvidence, request); err != nil {
 			return fmt.Errorf("import evidence: %w", err)
 		}
 	}

@@ -27,7 +27,6 @@ import (
 )
 
 const (
-	exportPrefix = "acceptances-"
 	// maxExportingGroups bounds the open files and the memory of an export.
 	maxExportingGroups = 4
 )

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -68,13 +69,13 @@ func (a *Admin) vouchForNewGroups(ctx context.Context, statuses []statusReply) {
 
 // isUnusedInJournal reports whether the journal rules out an epoch on group, and for the registry group any update.
 func (a *Admin) isUnusedInJournal(group topology.GroupID) bool {
-	paths, err := a.listJournalPaths(journalSuffix)
+	paths, err := a.journal.listPaths(journalSuffix)
 	if err != nil || group == topology.RegistryGroup && len(paths) > 0 {
 		return false
 	}
 	isInitial := int(group) < a.mesh.Genesis.GroupCount
 	return !slices.ContainsFunc(paths, func(path string) bool {
-		_, update, err := a.readJournalEntry(path)
+		_, update, err := a.journal.readEntry(path)
 		return err != nil || isInitial && len(update.Committees) > 0 || !isInitial && update.GroupCount > int(group)
 	})
 }
@@ -129,4 +130,29 @@ func (a *Admin) waitForFirstStarts(ctx context.Context, state *registry.State, u
 		}
 		return nil
 	})
+}
+
+// fetchStateIfAvailable reads the registry only if statuses show a ready majority of its group.
+func (a *Admin) fetchStateIfAvailable(ctx context.Context, statuses []statusReply) (state *registry.State, isKnown bool) {
+	if !slices.Contains(a.listGroupsWithMajority(statuses, (*qcmeshv1.GetStatusResponse).GetReady), topology.RegistryGroup) {
+		return nil, false
+	}
+	state, err := a.fetchState(ctx)
+	return state, err == nil
+}
+
+// sendStatement signs a statement for the boot IDs in owners, which are of one group, and delivers it.
+func (a *Admin) sendStatement(ctx context.Context, owners []statusReply, isFirstStart bool) error {
+	statement := registry.ResumeStatement{Group: a.layout.Group(owners[0].node), IsFirstStart: isFirstStart}
+	for _, owner := range owners {
+		statement.BootIDs = append(statement.BootIDs, owner.response.BootId)
+	}
+	var failures []error
+	request := &qcmeshv1.ResumeRequest{SignedStatement: a.mesh.Authority.Sign(&statement)}
+	for _, result := range callEach(ctx, &a.Observer, listAnswering(owners), nodeClient.Resume, request) {
+		if result.err != nil {
+			failures = append(failures, fmt.Errorf("%s has not taken the statement: %w", result.node, result.err))
+		}
+	}
+	return errors.Join(failures...)
 }

@@ -70,11 +70,8 @@ func (f *follower) loadFiles() error {
 
 // newObserver returns an observer, without connections, whose nodes are at endpoints.
 func (f *follower) newObserver(endpoints []string) *Observer {
-	observer := &Observer{Options: f.options, http: newHTTPClient(f.revocations.RestrictConfig(f.tlsConfig))}
+	observer := &Observer{Options: f.options, addresses: buildEndpointBook(endpoints...), http: newHTTPClient(f.revocations.RestrictConfig(f.tlsConfig))}
 	observer.closeConnections = limitConnections(observer.http)
-	for _, endpoint := range endpoints {
-		observer.addresses.Nodes = append(observer.addresses.Nodes, topology.Address{API: endpoint})
-	}
 	return observer
 }
 

@@ -94,7 +94,8 @@ func (a *Admin) withAuthorityClaim(recoveryKey ed25519.PrivateKey) *Admin {
 			mesh.Authority.PrivateKey, mesh.Authority.Chain = key, chain
 		}
 	}
-	reader := &Admin{Observer: a.Observer, mesh: mesh, identity: a.identity}
+	reader := a.clone()
+	reader.mesh = mesh
 	reader.signKeyHolder()
 	reader.mesh = a.mesh
 	return reader

@@ -8,7 +8,6 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -113,11 +112,19 @@ func (a *Admin) waitForGrowthStep(ctx context.Context) error {
 // certifyGrowth must follow the step at which every node counts six owners, because a renewed certificate is in no receipt of five.
 func (a *Admin) certifyGrowth() error {
 	directories, err := a.mesh.ListOutdatedCertificates()
-	if err != nil || len(directories) == 0 || a.mesh.CA.IsExternal() {
+	if err != nil || a.mesh.CA.IsExternal() {
 		return err
 	}
-	_, err = a.RenewIdentities(directories, ca.DefaultValidity)
-	return err
+	for _, directory := range directories {
+		leaf, err := a.mesh.CA.Renew(directory)
+		if err != nil {
+			return err
+		}
+		if err := a.mesh.RecordCertificate(leaf); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (a *Admin) describeGrowth() *Growth {

@@ -26,7 +26,7 @@ func (a *Admin) IssueIdentity(ctx context.Context, name, directory string, valid
 	if credentials.FromName(name).Role == credentials.RoleNode {
 		return nil, fmt.Errorf("identity name %q is reserved for a node; use `qcmesh topology add` or `qcmesh topology replace`", name)
 	}
-	revoked, err := a.listJournalRevocations()
+	revoked, err := a.journal.listRevocations()
 	if err != nil {
 		return nil, err
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
-	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/registryexport"
 )
 
@@ -23,11 +22,11 @@ type ImportCounts struct {
 
 // ImportLog gives the journal what a command would have copied from a mesh with the log in source, whose replay is state.
 // It contacts no node. Unless acceptsSuperseded is set, it fails with ErrSupersededUpdates before it writes anything.
-func (a *Admin) ImportLog(source registryexport.Prefix, state *registry.State, acceptsSuperseded bool) (counts ImportCounts, err error) {
+func ImportLog(a *Admin, source registryexport.Prefix, state *registry.State, acceptsSuperseded bool) (counts ImportCounts, err error) {
 	if actual, expected := state.CheckpointAt(0).Head, registry.NewState(a.mesh.Genesis).Checkpoint().Head; actual != expected {
 		return counts, fmt.Errorf("%s belongs to another mesh: it has the genesis hash %x, expected %x", source.Path, actual, expected)
 	}
-	index, err := a.readJournalIndex()
+	index, err := a.journal.readIndex()
 	if err != nil {
 		return counts, err
 	}
@@ -48,7 +47,7 @@ func (a *Admin) ImportLog(source registryexport.Prefix, state *registry.State, a
 	}
 	knownCount := len(index.updateNames)
 	err = visitMissingUpdates(source, state, index, func(logSize uint64, indexInEntry int, signed authority.Signed) error {
-		return a.appendIfMissing(index, logSize, indexInEntry, signed)
+		return index.appendIfMissing(logSize, indexInEntry, signed)
 	})
 	if err != nil {
 		return counts, err
@@ -95,26 +94,4 @@ func visitMissingUpdates(source registryexport.Prefix, state *registry.State, in
 		return nil
 	})
 	return err
-}
-
-// ImportAddressBook adopts signed if it is newer than the admin directory's book, under the rules for a book from the mesh.
-// It contacts no node, and returns the version that the directory has afterwards. The caller holds the directory's lock.
-func (a *Admin) ImportAddressBook(signed authority.Signed) (version uint64, err error) {
-	book, err := topology.OpenAddressBook(a.mesh.Genesis.Anchor, nil, signed)
-	if err != nil {
-		return 0, err
-	}
-	older, newer := book, &a.mesh.AddressBook
-	isNewer := book.Version > newer.Version
-	if isNewer {
-		older, newer = newer, older
-	}
-	// A rotation may have discarded a book of an earlier generation.
-	if err := newer.CheckIncludes(older); err != nil && topology.IsSameGeneration(older.Version, newer.Version) {
-		return 0, fmt.Errorf("version %d is no successor of version %d: it %w; use the newest copy of the admin directory", newer.Version, older.Version, err)
-	}
-	if isNewer {
-		err = a.mesh.AdoptAddressBook(signed, a.reviewAdoption)
-	}
-	return a.mesh.AddressBook.Version, err
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/parallel"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
-	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 )
 
 // The authority's journal, admin/journal, holds every update that may have
@@ -68,6 +67,17 @@ func hashUpdate(signed authority.Signed) updateHash {
 	return formatUpdateHash(registry.HashUpdate(signed))
 }
 
+// Journal is one such directory, which need not exist yet.
+type Journal struct {
+	directory string
+	anchor    authority.Anchor
+}
+
+// newJournal returns the journal in directory, whose updates must open with anchor.
+func newJournal(directory string, anchor authority.Anchor) *Journal {
+	return &Journal{directory, anchor}
+}
+
 // journalEntry describes an authentic update file. It does not keep the update,
 // because a year's updates do not fit in memory together.
 type journalEntry struct {
@@ -77,21 +87,17 @@ type journalEntry struct {
 	restoreID uint64
 }
 
-func (a *Admin) getJournalDirectory() string {
-	return cmp.Or(a.journalDirectory, filepath.Join(meshdirectory.GetAdminDirectory(a.mesh.Directory), "journal"))
-}
-
-func (a *Admin) listJournalFiles() ([]os.DirEntry, error) {
-	files, err := os.ReadDir(a.getJournalDirectory())
+func (j *Journal) listFiles() ([]os.DirEntry, error) {
+	files, err := os.ReadDir(j.directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	return files, err
 }
 
-// appendJournal returns once signed is durable.
-func (a *Admin) appendJournal(logSize uint64, partIndex int, signed authority.Signed) error {
-	directory := a.getJournalDirectory()
+// appendUpdate returns once signed is durable.
+func (j *Journal) appendUpdate(logSize uint64, partIndex int, signed authority.Signed) error {
+	directory := j.directory
 	if err := atomicfile.MakeDirectory(directory, 0o700); err != nil {
 		return err
 	}
@@ -102,39 +108,33 @@ func formatUpdateName(logSize uint64, partIndex int, signed authority.Signed) st
 	return fmt.Sprintf("%012d-%06d-%s%s", logSize, partIndex, hashUpdate(signed), journalSuffix)
 }
 
-// appendIfMissing is appendJournal for an update that comes from a node. It
+// appendIfMissing is appendUpdate for an update that comes from a node. It
 // ignores one that this mesh's authority did not sign, as the registry does.
-func (a *Admin) appendIfMissing(index *journalIndex, logSize uint64, partIndex int, signed authority.Signed) error {
-	if index.updateNames[hashUpdate(signed)] == "" && a.mesh.Genesis.Anchor.Open(signed, new(registry.Update)) == nil {
-		if err := a.appendJournal(logSize, partIndex, signed); err != nil {
+func (j *journalIndex) appendIfMissing(logSize uint64, partIndex int, signed authority.Signed) error {
+	if j.updateNames[hashUpdate(signed)] == "" && j.anchor.Open(signed, new(registry.Update)) == nil {
+		if err := j.appendUpdate(logSize, partIndex, signed); err != nil {
 			return err
 		}
-		index.updateNames[hashUpdate(signed)] = formatUpdateName(logSize, partIndex, signed)
+		j.updateNames[hashUpdate(signed)] = formatUpdateName(logSize, partIndex, signed)
 	}
 	return nil
 }
 
-func (a *Admin) listJournalPaths(suffix string) ([]string, error) {
-	files, err := a.listJournalFiles()
+func (j *Journal) listPaths(suffix string) ([]string, error) {
+	files, err := j.listFiles()
 	var paths []string
 	for _, file := range files {
 		// A name that starts with a dot is a temporary file, or an archiver's metadata.
 		if strings.HasSuffix(file.Name(), suffix) && !strings.HasPrefix(file.Name(), ".") {
-			paths = append(paths, filepath.Join(a.getJournalDirectory(), file.Name()))
+			paths = append(paths, filepath.Join(j.directory, file.Name()))
 		}
 	}
 	return paths, err
 }
 
-// hasCurrentSignature is required of an update that no log vouches for. One of an earlier
-// generation may be from a stolen key, and a restore would sign it with the current one.
-func (a *Admin) hasCurrentSignature(signed authority.Signed) bool {
-	return authority.GetChain(signed).CheckExtends(a.mesh.Authority.Chain) == nil
-}
-
-// readJournal fails on a damaged entry, which may have registered an epoch.
-func (a *Admin) readJournal() ([]journalEntry, error) {
-	paths, err := a.listJournalPaths(journalSuffix)
+// readEntries fails on a damaged entry, which may have registered an epoch.
+func (j *Journal) readEntries() ([]journalEntry, error) {
+	paths, err := j.listPaths(journalSuffix)
 	if err != nil {
 		return nil, err
 	}
@@ -142,29 +142,29 @@ func (a *Admin) readJournal() ([]journalEntry, error) {
 	readerCount := min(len(paths), maxJournalReaders)
 	parallel.ProcessEach(readerCount, func(reader int) {
 		for index := reader; index < len(paths); index += readerCount {
-			entries[index], entryErrors[index] = a.checkJournalEntry(paths[index])
+			entries[index], entryErrors[index] = j.checkEntry(paths[index])
 		}
 	})
 	return entries, cmp.Or(entryErrors...)
 }
 
-// checkJournalEntry is readJournalEntry without decoding a routine update, which is most of the cost.
-func (a *Admin) checkJournalEntry(path string) (journalEntry, error) {
+// checkEntry is readEntry without decoding a routine update, which is most of the cost.
+func (j *Journal) checkEntry(path string) (journalEntry, error) {
 	signed, err := os.ReadFile(path)
-	if err == nil && bytes.HasSuffix(signed, []byte(registry.RoutineUpdateSuffix)) && a.mesh.Genesis.Anchor.IsAuthentic(signed, new(registry.Update)) {
+	if err == nil && bytes.HasSuffix(signed, []byte(registry.RoutineUpdateSuffix)) && j.anchor.IsAuthentic(signed, new(registry.Update)) {
 		return journalEntry{path: path, hash: registry.HashUpdate(signed)}, nil
 	}
-	entry, _, err := a.readJournalEntry(path)
+	entry, _, err := j.readEntry(path)
 	return entry, err
 }
 
-func (a *Admin) readJournalEntry(path string) (journalEntry, *registry.Update, error) {
+func (j *Journal) readEntry(path string) (journalEntry, *registry.Update, error) {
 	signed, err := os.ReadFile(path)
 	if err != nil {
 		return journalEntry{}, nil, fmt.Errorf("read the authority's journal: %w", err)
 	}
 	entry, update := journalEntry{path: path, hash: registry.HashUpdate(signed)}, new(registry.Update)
-	if err := a.mesh.Genesis.Anchor.Open(signed, update); err != nil {
+	if err := j.anchor.Open(signed, update); err != nil {
 		return journalEntry{}, nil, fmt.Errorf("journal entry %s is damaged or from another mesh; take it from a backup, or move it away "+
 			"so that commands fetch it from the mesh if that still has it: %w", path, err)
 	}
@@ -174,15 +174,15 @@ func (a *Admin) readJournalEntry(path string) (journalEntry, *registry.Update, e
 	return entry, update, nil
 }
 
-// listJournalRevocations returns the revoked names. Of a routine update it reads only the end.
-func (a *Admin) listJournalRevocations() ([]string, error) {
-	paths, err := a.listJournalPaths(journalSuffix)
+// listRevocations returns the revoked names. Of a routine update it reads only the end.
+func (j *Journal) listRevocations() ([]string, error) {
+	paths, err := j.listPaths(journalSuffix)
 	if err != nil {
 		return nil, err
 	}
 	var names []string
 	for _, path := range slices.DeleteFunc(paths, isRoutineUpdateFile) {
-		_, update, err := a.readJournalEntry(path)
+		_, update, err := j.readEntry(path)
 		if err != nil {
 			return nil, err
 		}

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -36,7 +37,7 @@ func (c confirmation) isInLog(state *registry.State) bool {
 
 // journalIndex is what the names of the journal's files say.
 type journalIndex struct {
-	directory                 string
+	*Journal
 	updateNames               map[updateHash]string
 	confirmed, lost, replayed map[confirmation]bool
 	// proofFiles has the restore ID in each name.
@@ -46,11 +47,11 @@ type journalIndex struct {
 	resolved      map[updateHash]bool
 }
 
-// readJournalIndex opens no file, so its cost does not depend on the updates' sizes.
-func (a *Admin) readJournalIndex() (*journalIndex, error) {
-	files, err := a.listJournalFiles()
+// readIndex opens no file, so its cost does not depend on the updates' sizes.
+func (j *Journal) readIndex() (*journalIndex, error) {
+	files, err := j.listFiles()
 	index := &journalIndex{
-		directory: a.getJournalDirectory(), updateNames: map[updateHash]string{}, resolved: map[updateHash]bool{}, proofFiles: map[string]uint64{},
+		Journal: j, updateNames: map[updateHash]string{}, resolved: map[updateHash]bool{}, proofFiles: map[string]uint64{},
 		confirmed: map[confirmation]bool{}, lost: map[confirmation]bool{}, replayed: map[confirmation]bool{},
 	}
 	for _, file := range files {
@@ -175,8 +176,8 @@ func (j *journalIndex) findLastCheckpoint(genesis registry.Checkpoint) registry.
 	return last
 }
 
-// listPaths returns the files of the distinct updates that markers name.
-func (j *journalIndex) listPaths(markers []confirmation) ([]string, error) {
+// listMarkedPaths returns the files of the distinct updates that markers name.
+func (j *journalIndex) listMarkedPaths(markers []confirmation) ([]string, error) {
 	var paths []string
 	isListed := map[updateHash]bool{}
 	for _, marker := range markers {
@@ -191,3 +192,23 @@ func (j *journalIndex) listPaths(markers []confirmation) ([]string, error) {
 	}
 	return paths, nil
 }
+
+// checkReplayed fails with ErrRolledBack if state lacks updates or proofs of the journal, as after a restore from another copy.
+func (j *journalIndex) checkReplayed(state *registry.State) error {
+	saved, err := j.readProofs()
+	if err != nil {
+		return err
+	}
+	markers := slices.DeleteFunc(slices.Concat(j.listContradicted(state), j.listUnreplayed()), func(marker confirmation) bool { return j.resolved[marker.hash] })
+	if proofs := listNewProofs(state, saved.proofs); len(markers)+len(proofs) > 0 {
+		return fmt.Errorf("%w: %d updates and %d proofs of %s are not replayed yet", ErrRolledBack, len(markers), len(proofs), j.directory)
+	}
+	return nil
+}
+
+func buildConfirmation(state *registry.State, update registry.LoggedUpdate) confirmation {
+	return newConfirmation(state.CheckpointAt(update.LogSize), formatUpdateHash(update.Hash))
+}
+
+// ErrRolledBack reports a registry log that lacks an update which it once held.
+var ErrRolledBack = errors.New("the mesh was rolled back")

@@ -1,12 +1,9 @@
 package admin
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
@@ -80,55 +77,6 @@ func (j *journalIndex) writeProofFile(proofs []certificate.Evidence, formatName 
 	return atomicfile.WriteDurably(filepath.Join(j.directory, formatName(content)), content)
 }
 
-// SaveProofs returns once the journal durably accuses the signer of each valid proof in messages. It contacts no node.
-// The proofs need not be in the log, so a log without them does not count as rolled back.
-func (a *Admin) SaveProofs(messages []*qcmeshv1.Evidence) error {
-	if a.isReader || len(messages) == 0 {
-		return nil
-	}
-	index, err := a.readJournalIndex()
-	if err != nil {
-		return err
-	}
-	isSaved := map[certificate.PublicKey]bool{}
-	for _, name := range index.reportedFiles {
-		proofs, _ := index.readProofFile(name, formatReportedName) // A damaged file must not keep new proofs out.
-		for _, proof := range proofs {
-			isSaved[proof.PublicKey] = true
-		}
-	}
-	var added []certificate.Evidence
-	for _, message := range messages {
-		if proof, err := apiconvert.EvidenceFromProto(message); err == nil && !isSaved[proof.PublicKey] && proof.VerifyForMesh(a.Mesh()) == nil {
-			added, isSaved[proof.PublicKey] = append(added, *proof), true
-		}
-	}
-	if len(added) == 0 { // A concurrent command may not have synced its file's name yet.
-		return atomicfile.SyncDirectory(index.directory)
-	}
-	return index.writeProofFile(added, formatReportedName)
-}
-
-// SaveRecordProofs is SaveProofs for the conflicting statements in the record of key.
-func (a *Admin) SaveRecordProofs(key certificate.Key, record *qcmeshv1.GetRecordResponse) error {
-	var messages []*qcmeshv1.Evidence
-	firstStatements := map[certificate.PublicKey]certificate.Statement{}
-	for _, message := range record.Statements {
-		var publicKey certificate.PublicKey
-		var statement certificate.Statement
-		if err := errors.Join(apiconvert.CopyField(publicKey[:], message.PublicKey, "publicKey"),
-			apiconvert.CopyField(statement.HeadDigest[:], message.HeadDigest, "headDigest"),
-			apiconvert.CopyField(statement.Signature[:], message.Signature, "signature")); err != nil {
-			return err
-		}
-		if first, isRepeated := firstStatements[publicKey]; isRepeated {
-			messages = append(messages, apiconvert.EvidenceToProto(new(certificate.NewEvidence(a.Mesh(), publicKey, key, first, statement))))
-		}
-		firstStatements[publicKey] = statement
-	}
-	return a.SaveProofs(messages)
-}
-
 // hasSigner reports whether a proof against the signer of proof was copied from a log.
 func (p *journalProofs) hasSigner(proof certificate.Evidence) bool {
 	_, isSaved := p.restoreIDs[proof.PublicKey]
@@ -163,41 +111,14 @@ func (j *journalIndex) copyMissingProofs(state *registry.State) error {
 	return j.writeProofFile(missing, func(content []byte) string { return formatProofsName(state.GetHighestRestoreID(), content) })
 }
 
-// checkProofsRestored fails with ErrRolledBack if the log lacks a proof that the journal has copied from it, unless every group has been restored since.
-func (a *Admin) checkProofsRestored(index *journalIndex, state *registry.State) error {
-	saved, err := index.readProofs()
-	if err != nil {
-		return err
+// listNewProofs returns one of proofs for each signer that state does not accuse.
+func listNewProofs(state *registry.State, proofs []*certificate.Evidence) []*certificate.Evidence {
+	var added []*certificate.Evidence
+	isAdded := map[certificate.PublicKey]bool{}
+	for _, proof := range proofs {
+		if !isAdded[proof.PublicKey] && state.FindEvidence(proof.PublicKey) == nil {
+			added, isAdded[proof.PublicKey] = append(added, proof), true
+		}
 	}
-	lost := slices.DeleteFunc(listNewProofs(state, saved.proofs), func(proof *certificate.Evidence) bool { return !saved.hasSigner(*proof) })
-	if len(lost) == 0 {
-		return nil
-	}
-	_, restoreID, err := a.findMeshRestore(index, state)
-	if err != nil {
-		return err
-	}
-	lost = slices.DeleteFunc(lost, func(proof *certificate.Evidence) bool { return restoreID > saved.restoreIDs[proof.PublicKey] })
-	if len(lost) > 0 {
-		return fmt.Errorf("%w: its registry log lacks the proofs against %d signers, which it has held according to %s; %s",
-			ErrRolledBack, len(lost), index.directory, rollbackAdvice)
-	}
-	return nil
-}
-
-// importLostProofs repeats the proofs that a restore from another copy of the admin directory did not know.
-func (a *Admin) importLostProofs(ctx context.Context, index *journalIndex, state *registry.State) error {
-	saved, err := index.readProofs()
-	if err != nil {
-		return err
-	}
-	lost := listNewProofs(state, saved.proofs)
-	if len(lost) == 0 {
-		return nil
-	}
-	a.ReportProgress("warning: importing the proofs against %d signers, which the journal has and the registry log lacks", len(lost))
-	if err := a.ImportEvidence(ctx, lost); err != nil {
-		return err
-	}
-	return a.syncRegistry(ctx, state)
+	return added
 }

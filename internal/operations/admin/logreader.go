@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 
@@ -8,11 +9,14 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
 // withLogSource returns a copy of a that reads the log of node without a majority.
 func (a *Admin) withLogSource(node topology.NodeID) *Admin {
-	return &Admin{Observer: a.Observer, mesh: a.mesh, identity: a.identity, isReader: a.isReader, isClient: a.isClient, logSource: &node, journalDirectory: a.journalDirectory}
+	reader := a.clone()
+	reader.logSource = &node
+	return reader
 }
 
 // logReader fetches single updates of the log that state summarizes. It keeps the
@@ -46,4 +50,20 @@ func (r *logReader) fetchUpdate(ctx context.Context, logged registry.LoggedUpdat
 		}
 	}
 	return nil, 0, fmt.Errorf("registry log entry %d has changed, or lacks update %x", index, logged.Hash)
+}
+
+func containsCheckpoint(state *registry.State, checkpoint *qcmeshv1.Checkpoint) bool {
+	if checkpoint.GetSize() > state.Size() {
+		return false
+	}
+	head := state.CheckpointAt(checkpoint.GetSize()).Head
+	return bytes.Equal(head[:], checkpoint.GetHeadHash())
+}
+
+// withVolatileAddressBook returns a copy of a that adopts and merges address books only in memory.
+func (a *Admin) withVolatileAddressBook() *Admin {
+	copied := a.clone()
+	copied.mesh = new(*a.mesh)
+	copied.mesh.IsReadOnly = true
+	return copied
 }

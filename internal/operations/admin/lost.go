@@ -45,19 +45,6 @@ func (a *Admin) replayLostUpdates(ctx context.Context, index *journalIndex, stat
 	}))
 }
 
-// checkReplayed fails with ErrRolledBack if state lacks updates or proofs of the journal, as after a restore from another copy.
-func (j *journalIndex) checkReplayed(state *registry.State) error {
-	saved, err := j.readProofs()
-	if err != nil {
-		return err
-	}
-	markers := slices.DeleteFunc(slices.Concat(j.listContradicted(state), j.listUnreplayed()), func(marker confirmation) bool { return j.resolved[marker.hash] })
-	if proofs := listNewProofs(state, saved.proofs); len(markers)+len(proofs) > 0 {
-		return fmt.Errorf("%w: %d updates and %d proofs of %s are not replayed yet", ErrRolledBack, len(markers), len(proofs), j.directory)
-	}
-	return nil
-}
-
 // logLostUpdates records in the log which updates block registrations, so that they do so in every copy of the admin directory.
 func (a *Admin) logLostUpdates(ctx context.Context, index *journalIndex, state *registry.State, skipped []skippedEntry) error {
 	update := &registry.Update{Rollback: registry.RollbackFacts{LostUpdates: listBlockingHashes(skipped)}}
@@ -82,11 +69,11 @@ func (a *Admin) isUpdateResolved(index *journalIndex, state *registry.State, has
 	if index.resolved[hash] || name == "" {
 		return index.resolved[hash], nil
 	}
-	entry, update, err := a.readJournalEntry(filepath.Join(index.directory, name))
+	entry, update, err := a.journal.readEntry(filepath.Join(index.directory, name))
 	if err != nil {
 		return false, err
 	}
-	replay, _ := index.buildEntryReplay(state, entry, update)
+	replay, _ := buildEntryReplay(index, state, entry, update)
 	status, _ := state.CheckUpdate(replay)
 	return status == registry.UpdateStored, nil
 }
@@ -159,5 +146,5 @@ func (a *Admin) checkRegistrations(state *registry.State, update *registry.Updat
 	hash := formatUpdateHash(unresolved[0])
 	return fmt.Errorf("%w: another copy of the admin directory could not replay update %s; merge that copy's journal, or repeat the update's "+
 		"parents, revocations and seals and create the empty file %s; until then no epoch can be registered",
-		ErrUpdateLost, hash, filepath.Join(a.getJournalDirectory(), fmt.Sprintf("0-0-%s%s", hash, resolvedSuffix)))
+		ErrUpdateLost, hash, filepath.Join(a.journal.directory, fmt.Sprintf("0-0-%s%s", hash, resolvedSuffix)))
 }

@@ -102,15 +102,6 @@ func (a *Admin) scanOwner(ctx context.Context, owner topology.NodeID, request *q
 	}
 }
 
-// buildEpochScan returns a request for the marks of at least epochs, and their groups.
-func buildEpochScan(state *registry.State, epochs []SupersededEpoch) (*qcmeshv1.ScanMarksRequest, []topology.GroupID) {
-	isSelected := make(map[uint32]bool, len(epochs))
-	for _, epoch := range epochs {
-		isSelected[epoch.id] = true
-	}
-	return buildRangeScan(state, func(id uint32) bool { return isSelected[id] })
-}
-
 // buildRangeScan is buildEpochScan for the epochs whose IDs satisfy isSelected.
 func buildRangeScan(state *registry.State, isSelected func(id uint32) bool) (*qcmeshv1.ScanMarksRequest, []topology.GroupID) {
 	request, hasStripe := &qcmeshv1.ScanMarksRequest{MinLogSize: state.Size()}, make([]bool, state.GroupCount())

@@ -149,3 +149,6 @@ func (s *markSet) close() {
 		}
 	}
 }
+
+// exportPrefix starts the names of an export, and of its temporary files after a dot.
+const exportPrefix = "acceptances-"

@@ -64,7 +64,9 @@ type surveyResult struct {
 
 // withObserver returns a copy of a that has the addresses and the connections of observer.
 func (a *Admin) withObserver(observer *Observer) *Admin {
-	return &Admin{Observer: *observer, mesh: a.mesh, identity: a.identity, isReader: a.isReader, isClient: a.isClient}
+	copied := a.clone()
+	copied.Observer = *observer
+	return copied
 }
 
 // OpenMonitor works with any identity. Without an admin directory, a node must answer.
@@ -139,7 +141,7 @@ func (m *Monitor) FetchRegistry(ctx context.Context) (*RegistryView, error) {
 }
 
 func (m *Monitor) updateView(ctx context.Context, latest *surveyResult) (err error) {
-	if time.Since(m.readerOpenedAt) > reopenInterval || m.readerBookVersion != latest.admin.book.version {
+	if time.Since(m.readerOpenedAt) > reopenInterval || m.readerBookVersion != latest.admin.addresses.Version {
 		observer, err := OpenObserver(ctx, m.meshDirectory, m.options)
 		if err != nil {
 			return err
@@ -147,7 +149,7 @@ func (m *Monitor) updateView(ctx context.Context, latest *surveyResult) (err err
 		if m.reader != nil {
 			m.reader.Close()
 		}
-		m.reader, m.readerOpenedAt, m.readerBookVersion = latest.admin.withObserver(observer), time.Now(), latest.admin.book.version
+		m.reader, m.readerOpenedAt, m.readerBookVersion = latest.admin.withObserver(observer), time.Now(), latest.admin.addresses.Version
 	}
 	if err := m.syncState(ctx); err != nil {
 		return err

@@ -11,5 +11,5 @@ func OpenOffline(meshDirectory string) (*Admin, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newAdmin(mesh), nil
+	return newAdmin(mesh, newOfflineObserver(mesh)), nil
 }

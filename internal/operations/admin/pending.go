@@ -94,7 +94,7 @@ func (o *Observer) fetchPendingCause(ctx context.Context) *string {
 	fetchGroups := func(groups ...topology.GroupID) *Status {
 		ctx, cancel := context.WithTimeout(ctx, diagnosisInterval)
 		defer cancel()
-		return o.summarizeMesh(o.fetchStatuses(ctx, o.listOwnersOfGroups(groups)))
+		return o.summarizeMesh(o.fetchStatuses(ctx, o.listOwners(groups...)))
 	}
 	awaited := fetchGroups(topology.RegistryGroup).AwaitedGroups
 	if len(awaited) == 0 {

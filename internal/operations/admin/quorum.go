@@ -18,15 +18,6 @@ import (
 // errUncommitted marks a change that is in the admin directory, and possibly at some nodes, but that a later rotation can miss.
 var errUncommitted = errors.New("no majority of group 0 has stored the change")
 
-// countOwners returns how many of nodes are in group.
-func (a *Admin) countOwners(nodes []topology.NodeID, group topology.GroupID) int {
-	return len(slices.DeleteFunc(slices.Clone(nodes), func(node topology.NodeID) bool { return a.layout.Group(node) != group }))
-}
-
-func (a *Admin) hasMajority(nodes []topology.NodeID, group topology.GroupID) bool {
-	return a.countOwners(nodes, group) >= a.layout.Majority()
-}
-
 // waitForQuorum repeats fetch until its statuses include a majority of the registry group. With WithoutQuorum it calls fetch once.
 func (a *Admin) waitForQuorum(ctx context.Context, fetch func(context.Context) ([]statusReply, error)) (statuses []statusReply, err error) {
 	timeoutErr := a.waitUntil(ctx, func() error {
@@ -61,7 +52,7 @@ func (a *Admin) commitAddressBook(ctx context.Context, statuses []statusReply) (
 	if err == nil && !a.hasMajority(holders, topology.RegistryGroup) {
 		err = fmt.Errorf("%w: %d of its nodes have address book version %d, and %d are required, so the earlier addresses and keys may stay in force; "+
 			"keep this admin directory, and run `qcmesh topology activate` once they run",
-			errUncommitted, a.countOwners(holders, topology.RegistryGroup), a.book.version, a.layout.Majority())
+			errUncommitted, a.countOwners(holders, topology.RegistryGroup), a.addresses.Version, a.layout.Majority())
 	}
 	return holders, err
 }

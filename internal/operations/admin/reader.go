@@ -7,6 +7,7 @@ import (
 	"math"
 
 	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/operations/registryexport"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
@@ -28,7 +29,7 @@ func OpenReader(ctx context.Context, meshDirectory string, options Options) (*Ad
 		return nil, err
 	}
 	mesh.AddressBook = observer.addresses
-	return &Admin{Observer: *observer, mesh: mesh, isReader: true}, nil
+	return newReader(mesh, observer, false), nil
 }
 
 // OpenStatusReader is OpenReader for a diagnosis, which must also work without a majority, and with any identity.
@@ -41,7 +42,7 @@ func OpenStatusReader(ctx context.Context, meshDirectory string, options Options
 		return nil, err
 	}
 	if mesh, err := meshdirectory.LoadReaderMesh(meshDirectory); err == nil {
-		return &Admin{Observer: *observer, mesh: mesh, isReader: true}, nil
+		return newReader(mesh, observer, false), nil
 	}
 	// Only the directory of an auditor or an administrator has the genesis.
 	page, err := callAny(ctx, observer, observer.listNodes(), nodeClient.ExportRegistry, &qcmeshv1.ExportRegistryRequest{StartIndex: math.MaxUint64, Local: true})
@@ -50,7 +51,13 @@ func OpenStatusReader(ctx context.Context, meshDirectory string, options Options
 	}
 	genesis, err := registryexport.ConvertGenesis(page.Genesis)
 	mesh := &meshdirectory.Mesh{Directory: meshDirectory, Authority: authority.Signer{Mesh: genesis.Anchor.Mesh}, Genesis: genesis}
-	return &Admin{Observer: *observer, mesh: mesh, isReader: true, isClient: true}, err
+	return newReader(mesh, observer, true), err
+}
+
+func newReader(mesh *meshdirectory.Mesh, observer *Observer, isClient bool) *Admin {
+	reader := newAdmin(mesh, observer)
+	reader.isReader, reader.isClient = true, isClient
+	return reader
 }
 
 // openAdminReader is Open that, with needsMajority, also learns the revocations which the admin directory lacks.
@@ -67,7 +74,8 @@ func openAdminReader(ctx context.Context, meshDirectory string, options Options,
 
 // useCredentials makes later calls with credentials.
 func (a *Admin) useCredentials(tlsCredentials *credentials.Credentials) {
-	a.identity, a.http = tlsCredentials.Identity(), newHTTPClient(rejectRevokedServers(tlsCredentials.ClientConfig(), &a.addresses))
+	a.identity = tlsCredentials.Identity()
+	a.useTLS(tlsCredentials.ClientConfig())
 	a.signKeyHolder()
 }
 
@@ -75,4 +83,33 @@ func (a *Admin) signKeyHolder() {
 	if a.mesh.Authority.PrivateKey != nil {
 		a.keyHolder = base64.StdEncoding.EncodeToString(a.mesh.Authority.Sign(&authority.KeyHolder{Name: a.identity.Name}))
 	}
+}
+
+// useNewestAddresses is adoptAddressBook for a command that must not change the admin directory's book.
+func (a *Admin) useNewestAddresses(ctx context.Context) error {
+	_, err := a.surveyNewestAddresses(ctx)
+	return err
+}
+
+// surveyNewestAddresses is useNewestAddresses, and returns the statuses of all nodes.
+func (a *Admin) surveyNewestAddresses(ctx context.Context) ([]statusReply, error) {
+	current, statuses, err := a.surveyMesh(ctx)
+	if own := a.mesh.AddressBook.Version; current.addresses.Version > own && !a.isReader {
+		a.ReportProgress("warning: the admin directory has address book version %d; using version %d from the mesh", own, current.addresses.Version)
+	}
+	a.Observer = *current
+	return statuses, err
+}
+
+// fetchRegistryForGroups also checks that every registered group has addresses.
+func (a *Admin) fetchRegistryForGroups(ctx context.Context) (*registry.State, error) {
+	state, err := a.FetchRegistry(ctx)
+	if err == nil && state.GroupCount() > a.getGroupCount() {
+		err = a.useNewestAddresses(ctx)
+	}
+	if groupCount := a.getGroupCount(); err == nil && state.GroupCount() > groupCount {
+		return nil, fmt.Errorf("the admin directory is out of date: it has %d groups, and the registry has %d; %s",
+			groupCount, state.GroupCount(), meshdirectory.StaleAdminAdvice)
+	}
+	return state, err
 }

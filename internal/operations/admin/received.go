@@ -30,7 +30,7 @@ type receivedFiles struct {
 // collectReceivedFiles asks the registry owners that answered in statuses.
 func (a *Admin) collectReceivedFiles(ctx context.Context, statuses []statusReply) (*receivedFiles, error) {
 	logSize := findLongestLog(statuses).response.GetCheckpoint().GetSize()
-	index, err := a.readJournalIndex()
+	index, err := a.journal.readIndex()
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +106,7 @@ func (r *receivedFiles) addPage(owner topology.NodeID, page *qcmeshv1.ListReceiv
 			reportDamage(err)
 		} else if hash := hashUpdate(signed); !a.hasCurrentSignature(signed) {
 			r.supersededAt[hash] = slices.Clip(r.supersededAt[hash]) // lists it, without this owner
-		} else if err := a.appendIfMissing(r.index, logSize, 0, signed); err != nil {
+		} else if err := r.index.appendIfMissing(logSize, 0, signed); err != nil {
 			return err
 		}
 	}
@@ -168,7 +168,7 @@ func (r *receivedFiles) addEntry(owner topology.NodeID, received *qcmeshv1.Recei
 				continue
 			}
 		}
-		if err := r.admin.appendIfMissing(r.index, checkpoint.Size-1, indexInEntry, signed); err != nil {
+		if err := r.index.appendIfMissing(checkpoint.Size-1, indexInEntry, signed); err != nil {
 			return err
 		}
 		if err := r.index.addConfirmation(newConfirmation(checkpoint, hash), received.RestoreId, true); err != nil {

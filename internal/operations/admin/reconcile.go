@@ -13,6 +13,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/rpc/hedge"
@@ -24,9 +25,6 @@ const recentUpdatesTimeout = 2 * time.Second
 
 // rollbackAdvice must hold during a restore too, because the log lacks the lost facts until its seal. A second restore would seal the new epochs.
 const rollbackAdvice = "block clients and run `qcmesh restore --all`, unless that command is already running"
-
-// ErrRolledBack reports a registry log that lacks an update which it once held.
-var ErrRolledBack = errors.New("the mesh was rolled back")
 
 // reconcileJournal compares index with the log in state, and adds to the journal
 // what only the log has. The caller must read index before state, or else a
@@ -65,17 +63,13 @@ func (a *Admin) copyMissingUpdates(ctx context.Context, index *journalIndex, sta
 		}
 		signed, indexInEntry, err := reader.fetchUpdate(ctx, update)
 		if err == nil {
-			err = a.appendIfMissing(index, update.LogSize-1, indexInEntry, signed)
+			err = index.appendIfMissing(update.LogSize-1, indexInEntry, signed)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func buildConfirmation(state *registry.State, update registry.LoggedUpdate) confirmation {
-	return newConfirmation(state.CheckpointAt(update.LogSize), formatUpdateHash(update.Hash))
 }
 
 // checkRollbackRestored fails with ErrRolledBack if the log contradicts a confirmation, unless every group has
@@ -121,7 +115,7 @@ func (a *Admin) findMeshRestore(index *journalIndex, state *registry.State) (res
 		if !logged.IsValid || name == "" || isRoutineUpdateFile(path) {
 			continue
 		}
-		entry, update, err := a.readJournalEntry(path)
+		entry, update, err := a.journal.readEntry(path)
 		if err != nil {
 			return meshRestore{}, 0, err
 		}
@@ -152,7 +146,7 @@ func (a *Admin) findLowestRestoreID(state *registry.State, groupCount int) uint6
 // CopyRecentUpdates completes the journal for a command that does not read the registry. It reads the
 // whole registry only if the log has an update after the last confirmation, contradicts that, or accuses other signers than the journal.
 func (a *Admin) CopyRecentUpdates(ctx context.Context) error {
-	index, err := a.readJournalIndex()
+	index, err := a.journal.readIndex()
 	if err != nil {
 		return err
 	}
@@ -232,10 +226,16 @@ func (a *Admin) appendEntryUpdates(index *journalIndex, startIndex uint64, entri
 			if !a.hasCurrentSignature(signed) {
 				continue
 			}
-			if err := a.appendIfMissing(index, startIndex+uint64(offset), indexInEntry, signed); err != nil {
+			if err := index.appendIfMissing(startIndex+uint64(offset), indexInEntry, signed); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// hasCurrentSignature is required of an update that no log vouches for. One of an earlier
+// generation may be from a stolen key, and a restore would sign it with the current one.
+func (a *Admin) hasCurrentSignature(signed authority.Signed) bool {
+	return authority.GetChain(signed).CheckExtends(a.mesh.Authority.Chain) == nil
 }

@@ -33,7 +33,7 @@ func BenchmarkReconcileJournal(b *testing.B) {
 			update.Committees[index].Name, update.Committees[index].Epoch = fmt.Sprint("committee-", index), day
 		}
 		signed := admin.mesh.Authority.Sign(&update)
-		if err := admin.appendJournal(day, 0, signed); err != nil {
+		if err := admin.journal.appendUpdate(day, 0, signed); err != nil {
 			b.Fatal(err)
 		}
 		if err := state.Append(codec.Append(nil, &registry.Entry{Updates: []authority.Signed{signed}})); err != nil {
@@ -41,7 +41,7 @@ func BenchmarkReconcileJournal(b *testing.B) {
 		}
 	}
 	reconcile := func() {
-		index, err := admin.readJournalIndex()
+		index, err := admin.journal.readIndex()
 		if err == nil {
 			err = admin.reconcileJournal(b.Context(), index, state)
 		}

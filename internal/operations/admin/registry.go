@@ -17,7 +17,7 @@ import (
 // FetchRegistry reads the registry, and completes the journal from its log. The
 // result includes every update that was stored before the call.
 func (a *Admin) FetchRegistry(ctx context.Context) (*registry.State, error) {
-	index, journalErr := a.readJournalIndex()
+	index, journalErr := a.journal.readIndex()
 	state, err := a.fetchState(ctx)
 	if err != nil {
 		return nil, err
@@ -47,7 +47,7 @@ func (a *Admin) fetchState(ctx context.Context) (*registry.State, error) {
 // checkNotRolledBack precedes an update that does not go through Apply. An entry in a
 // rolled-back log would conflict with a later disk that has survived.
 func (a *Admin) checkNotRolledBack(ctx context.Context) error {
-	index, err := a.readJournalIndex()
+	index, err := a.journal.readIndex()
 	if err != nil {
 		return err
 	}
@@ -61,7 +61,7 @@ func (a *Admin) checkNotRolledBack(ctx context.Context) error {
 // syncWithJournal is syncRegistry that also gives the journal and the log each
 // what only the other has. It returns the lost updates that conflict with the log.
 func (a *Admin) syncWithJournal(ctx context.Context, state *registry.State) ([]skippedEntry, error) {
-	index, err := a.readJournalIndex()
+	index, err := a.journal.readIndex()
 	if err != nil {
 		return nil, err
 	}
@@ -128,12 +128,6 @@ func (a *Admin) readLogPage(ctx context.Context, startIndex uint64) (*qcmeshv1.R
 	return page.response, nil
 }
 
-// readExportedLog is ReadRegistryLog for any identity.
-func (c nodeClient) readExportedLog(ctx context.Context, request *qcmeshv1.ReadRegistryLogRequest) (*qcmeshv1.ReadRegistryLogResponse, error) {
-	page, err := c.ExportRegistry(ctx, &qcmeshv1.ExportRegistryRequest{StartIndex: request.StartIndex, Local: request.Local})
-	return &qcmeshv1.ReadRegistryLogResponse{Entries: page.GetEntries(), Checkpoint: page.GetCheckpoint()}, err
-}
-
 func appendEntries(state *registry.State, entries [][]byte) error {
 	for _, entry := range entries {
 		if err := state.Append(entry); err != nil {
@@ -152,7 +146,7 @@ func (a *Admin) Apply(ctx context.Context, update *registry.Update) (warnings []
 
 // ApplyAfterReview is Apply that signs update only if review, unless it is nil, accepts its effects.
 func (a *Admin) ApplyAfterReview(ctx context.Context, update *registry.Update, review func(*registryfile.Effects) error) (warnings []string, err error) {
-	if paths, err := a.listJournalPaths(journalSuffix); err == nil && len(paths) == 0 {
+	if paths, err := a.journal.listPaths(journalSuffix); err == nil && len(paths) == 0 {
 		defer a.StartVouching(ctx)()
 	}
 	state, err := a.fetchRegistryForUpdate(ctx, update)
@@ -171,7 +165,7 @@ func (a *Admin) ApplyAfterReview(ctx context.Context, update *registry.Update, r
 	}
 	for index, part := range parts {
 		signed := a.mesh.Authority.Sign(part)
-		if err := a.appendJournal(state.Size(), index, signed); err != nil {
+		if err := a.journal.appendUpdate(state.Size(), index, signed); err != nil {
 			return nil, fmt.Errorf("write the authority's journal: %w", err)
 		}
 		request := &qcmeshv1.ApplyUpdateRequest{SignedUpdate: signed}

@@ -41,7 +41,7 @@ type Exporter struct {
 }
 
 // NewExporter returns an exporter that uses the connections of o.
-func (o *Observer) NewExporter() *Exporter {
+func NewExporter(o *Observer) *Exporter {
 	return &Exporter{observer: o, owners: o.listOwners(topology.RegistryGroup), hedgeDelay: hedgeDelay}
 }
 
@@ -145,8 +145,8 @@ func (e *Exporter) FetchAddressBook(ctx context.Context, anchor authority.Anchor
 
 // ExportRegistry writes every entry that was chosen before the call, in the format of package registryexport.
 // If earlier is not nil, the log must start with that prefix.
-func (o *Observer) ExportRegistry(ctx context.Context, output io.Writer, earlier *registry.Checkpoint) (checkpoint registry.Checkpoint, err error) {
-	exporter := o.NewExporter()
+func ExportRegistry(ctx context.Context, o *Observer, output io.Writer, earlier *registry.Checkpoint) (checkpoint registry.Checkpoint, err error) {
+	exporter := NewExporter(o)
 	page, err := exporter.FetchPage(ctx, 0)
 	if err != nil {
 		return checkpoint, err

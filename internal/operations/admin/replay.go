@@ -44,7 +44,7 @@ type replayer struct {
 func (a *Admin) newMeshReplayer(ctx context.Context, state *registry.State) *replayer {
 	return &replayer{admin: a, state: state, apply: func(update *registry.Update) error {
 		signed := a.mesh.Authority.Sign(update)
-		if err := a.appendJournal(state.Size(), 0, signed); err != nil {
+		if err := a.journal.appendUpdate(state.Size(), 0, signed); err != nil {
 			return fmt.Errorf("write the authority's journal: %w", err)
 		}
 		if err := a.sendUpdate(ctx, signed); err != nil {
@@ -93,14 +93,14 @@ func (r *replayer) replayEntries(index *journalIndex, paths []string) ([]skipped
 	for {
 		var skipped []skippedEntry
 		for _, path := range paths {
-			entry, update, err := r.admin.readJournalEntry(path)
+			entry, update, err := r.admin.journal.readEntry(path)
 			if err != nil {
 				return nil, err
 			}
 			if err := r.replayImpliedSeals(update); err != nil {
 				return nil, fmt.Errorf("replay the seals that the prunes of %s rely on: %w", path, err)
 			}
-			replay, omittedPruneCount := index.buildEntryReplay(r.state, entry, update)
+			replay, omittedPruneCount := buildEntryReplay(index, r.state, entry, update)
 			if update = replay; omittedPruneCount > 0 {
 				r.warnings = append(r.warnings, fmt.Sprintf("sealing %d ranges instead of pruning them, because no log is known to have applied %s", omittedPruneCount, path))
 			}
@@ -172,7 +172,7 @@ func listSkippedPaths(skipped []skippedEntry) []string {
 
 // buildEntryReplay is buildReplay that keeps the prunes only of an update that a log has applied. The mesh
 // may have gone on accepting in the ranges of any other. It also counts the omitted prunes that state lacks.
-func (j *journalIndex) buildEntryReplay(state *registry.State, entry journalEntry, lost *registry.Update) (update *registry.Update, omittedPruneCount int) {
+func buildEntryReplay(j *journalIndex, state *registry.State, entry journalEntry, lost *registry.Update) (update *registry.Update, omittedPruneCount int) {
 	update = buildReplay(state, *lost)
 	if len(update.Prunes) == 0 || j.wasApplied(formatUpdateHash(entry.hash)) {
 		return update, 0
@@ -213,18 +213,18 @@ func buildReplay(state *registry.State, update registry.Update) *registry.Update
 
 // replayLost is replayEntries for the updates of markers. It first seals the epochs that a log has held, and that were registered a second time.
 func (r *replayer) replayLost(index *journalIndex, markers []confirmation) ([]skippedEntry, error) {
-	paths, err := index.listPaths(markers)
+	paths, err := index.listMarkedPaths(markers)
 	if err != nil {
 		return nil, err
 	}
-	confirmedPaths, err := index.listPaths(slices.DeleteFunc(slices.Clone(markers), func(marker confirmation) bool { return marker.logSize == unknownLogSize }))
+	confirmedPaths, err := index.listMarkedPaths(slices.DeleteFunc(slices.Clone(markers), func(marker confirmation) bool { return marker.logSize == unknownLogSize }))
 	if err != nil {
 		return nil, err
 	}
 	// An earlier restore's replay is no second registration. It comes last, so that its seal hides no warning.
 	var replayed [][]registry.Committee
 	for _, path := range confirmedPaths {
-		_, lost, err := r.admin.readJournalEntry(path)
+		_, lost, err := r.admin.journal.readEntry(path)
 		if err != nil {
 			return nil, err
 		}

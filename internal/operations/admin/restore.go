@@ -167,7 +167,7 @@ func (a *Admin) planOnSurvivingLog(ctx context.Context, statuses []statusReply, 
 	if err != nil {
 		return nil, nil, err
 	}
-	index, err := a.readJournalIndex()
+	index, err := a.journal.readIndex()
 	if err != nil {
 		return nil, nil, err
 	}
@@ -221,7 +221,7 @@ func (a *Admin) executeRestore(ctx context.Context, order *orderRecord, nodes []
 		return nil, err
 	}
 	a.ReportProgress("Replaying %d journal entries and importing %d proofs.", order.Plan.ReplayedUpdateCount, order.Plan.ImportedProofCount)
-	index, err := a.readJournalIndex()
+	index, err := a.journal.readIndex()
 	if err != nil {
 		return nil, err
 	}
@@ -285,7 +285,7 @@ func (a *Admin) finishRestore(ctx context.Context, state *registry.State, result
 	if err != nil {
 		return nil, err
 	}
-	if err := a.waitForNodes(ctx, a.listOwnersOfGroups(result.Groups), checkReady); err != nil {
+	if err := a.waitForNodes(ctx, a.listOwners(result.Groups...), checkReady); err != nil {
 		return nil, err
 	}
 	if result.MayLackEpochs {

@@ -1,9 +1,7 @@
 package admin
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -14,7 +12,7 @@ import (
 )
 
 // errUnprovenLog reports a longest registry log that may be a rehearsal's.
-var errUnprovenLog = errors.New("nothing shows that the longest registry log is this mesh's")
+var errUnprovenLog = FinalError("nothing shows that the longest registry log is this mesh's")
 
 // logApprover decides which registry log a restore may continue. That is the longest, if a node has it as a checked log.
 // A log that only stale or unvouched disks have may be the latest backup's or a rehearsal's, so its updates need a trace outside data/.
@@ -79,14 +77,6 @@ func (a *Admin) awaitsCheck(statuses []statusReply, holder statusReply) bool {
 	return holder.response.LogUnchecked && !holder.response.KnownStale && slices.ContainsFunc(statuses, func(owner statusReply) bool {
 		return a.layout.Group(owner.node) == a.layout.Group(holder.node) && hasTrust(owner.response, quorum.Trusted)
 	})
-}
-
-func containsCheckpoint(state *registry.State, checkpoint *qcmeshv1.Checkpoint) bool {
-	if checkpoint.GetSize() > state.Size() {
-		return false
-	}
-	head := state.CheckpointAt(checkpoint.GetSize()).Head
-	return bytes.Equal(head[:], checkpoint.GetHeadHash())
 }
 
 // proveLog sets p.proven to the log of holders, which is the longest in statuses and unchecked.

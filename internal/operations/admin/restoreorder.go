@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -48,19 +47,19 @@ type orderRecord struct {
 }
 
 func (a *Admin) getOrderPath(order *orderRecord, suffix string) string {
-	return filepath.Join(a.getJournalDirectory(), fmt.Sprint(order.ID, suffix))
+	return filepath.Join(a.journal.directory, fmt.Sprint(order.ID, suffix))
 }
 
 func (a *Admin) appendOrder(order *orderRecord) error {
 	content, err := json.Marshal(order)
-	if err := cmp.Or(err, atomicfile.MakeDirectory(a.getJournalDirectory(), 0o700)); err != nil {
+	if err := cmp.Or(err, atomicfile.MakeDirectory(a.journal.directory, 0o700)); err != nil {
 		return err
 	}
 	return atomicfile.WriteDurably(a.getOrderPath(order, orderSuffix), content)
 }
 
 func (a *Admin) readOrders() ([]*orderRecord, error) {
-	paths, err := a.listJournalPaths(orderSuffix)
+	paths, err := a.journal.listPaths(orderSuffix)
 	orders := make([]*orderRecord, len(paths))
 	for index, path := range paths {
 		content, err := os.ReadFile(path)
@@ -198,7 +197,7 @@ func checkClock(statuses []statusReply, now time.Time) error {
 // back: an earlier restore in the log would otherwise activate the groups unsealed. The ID stays at the clock if
 // it can, so that it is also below that of a later restore which knows nothing of this one.
 func (a *Admin) chooseOrder(ctx context.Context, statuses []statusReply, owners []topology.NodeID, loggedID uint64, mayWait bool) (*orderRecord, error) {
-	journal, err := a.readJournal()
+	journal, err := a.journal.readEntries()
 	if err != nil {
 		return nil, err
 	}
@@ -262,7 +261,7 @@ type nodeBoot struct {
 // data. They decide nothing until the registry log holds its restores.
 func (a *Admin) beginRestores(ctx context.Context, order *orderRecord, answering []topology.NodeID, approver *logApprover) error {
 	sender, target := orderSender{admin: a, order: order, results: map[nodeBoot]error{}}, newLogTarget()
-	owners := a.listOwnersOfGroups(order.Plan.Groups)
+	owners := a.listOwners(order.Plan.Groups...)
 	nodes := owners
 	if slices.Contains(order.Plan.Groups, topology.RegistryGroup) {
 		nodes = answering
@@ -325,53 +324,4 @@ func (s *orderSender) sendOrder(ctx context.Context, boot nodeBoot) error {
 		s.results[boot] = err
 	}
 	return err
-}
-
-// logTarget is the size of the longest registry log, which every node must reach. It ignores later
-// entries, and decreases if the longest log was an abandoned one whose node has set its store aside.
-type logTarget struct{ size uint64 }
-
-func newLogTarget() *logTarget { return &logTarget{size: math.MaxUint64} }
-
-// checkReached fails unless all of statuses show one log of at least the target size.
-func (t *logTarget) checkReached(statuses []statusReply) error {
-	if err := checkSingleView(statuses); err != nil || len(statuses) == 0 {
-		return err
-	}
-	t.size = min(t.size, findLongestLog(statuses).response.Checkpoint.GetSize())
-	for _, reply := range statuses {
-		status := reply.response
-		// Between an order and its seal, a node takes entries only from an active registry group.
-		awaitsSeal := topology.GroupID(status.Group) != topology.RegistryGroup && status.RestoreId != 0 && !status.Ready
-		if size := status.Checkpoint.GetSize(); size < t.size && !awaitsSeal {
-			return fmt.Errorf("%s: the registry log has %d entries, expected %d", reply.node, size, t.size)
-		}
-	}
-	return nil
-}
-
-func findLongestLog(statuses []statusReply) statusReply {
-	return slices.MaxFunc(statuses, func(a, b statusReply) int {
-		return cmp.Compare(a.response.GetCheckpoint().GetSize(), b.response.GetCheckpoint().GetSize())
-	})
-}
-
-// checkSingleView fails unless every node has answered, and no two logs differ. Logs also differ
-// just before a node sets an abandoned one aside, so callers wait for it to pass.
-func checkSingleView(statuses []statusReply) error {
-	if compareCheckpoints(statuses) == SplitView {
-		return errors.New("the registry log has a split view, which a restore cannot resolve")
-	}
-	for _, status := range statuses {
-		if status.err != nil {
-			return fmt.Errorf("%s: %w", status.node, status.err)
-		}
-	}
-	return nil
-}
-
-// waitForLongestLog waits until the nodes that answered in statuses hold the longest of their logs.
-func (a *Admin) waitForLongestLog(ctx context.Context, statuses []statusReply) error {
-	target := newLogTarget()
-	return a.waitUntil(ctx, func() error { return target.checkReached(a.fetchStatuses(ctx, listAnswering(statuses))) })
 }

@@ -1,9 +1,12 @@
 package admin
 
 import (
+	"errors"
+	"os"
 	"testing"
 	"time"
 
+	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/registry/registrytest"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -109,7 +112,36 @@ func TestRestoreContinuesALoggedIDThatIsFarAhead(t *testing.T) {
 }
 
 func newOfflineAdmin(t *testing.T) *Admin {
-	admin := &Admin{mesh: &meshdirectory.Mesh{Directory: t.TempDir()}}
+	admin := newAdmin(&meshdirectory.Mesh{Directory: t.TempDir()}, new(Observer))
 	admin.ReportProgress = t.Logf
 	return admin
+}
+
+func TestJournalBoundsTheRestoreIDAndDetectsDamage(t *testing.T) {
+	directory := t.TempDir()
+	if err := meshdirectory.Init(meshdirectory.Options{Directory: directory, NodeCount: 5}); err != nil {
+		t.Fatal(err)
+	}
+	admin, err := Open(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const futureID uint64 = 1 << 63
+	if err := admin.journal.appendUpdate(0, 0, admin.mesh.Authority.Sign(&registry.Update{Restores: []registry.Restore{{ID: futureID}}})); err != nil {
+		t.Fatal(err)
+	}
+	journal, err := admin.journal.readEntries()
+	if err != nil {
+		t.Fatal(err)
+	}
+	const minID, minIncarnation = futureID + registry.MinRestoreInterval, futureID + registry.MinRestoreIDStep
+	if order, err := admin.chooseOrder(t.Context(), nil, nil, 0, true); err != nil || order.ID < minID || order.ID >= minID+clockStepPeriod || order.MinIncarnation != max(order.ID, minIncarnation) {
+		t.Fatalf("order is %+v with error %v, expected an ID within clockStepPeriod of %d and incarnations above %d", order, err, minID, minIncarnation)
+	}
+	if err := os.Truncate(journal[0].path, 70); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := admin.journal.readEntries(); !errors.Is(err, authority.ErrSignature) {
+		t.Errorf("error is %v for a truncated entry, expected %v", err, authority.ErrSignature)
+	}
 }

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
@@ -59,7 +58,7 @@ func (a *Admin) planRestore(ctx context.Context, statuses []statusReply, approve
 			return nil, err
 		}
 	}
-	order, err := a.chooseOrder(ctx, statuses, a.listOwnersOfGroups(groups), state.GetHighestRestoreID(), !options.DryRun)
+	order, err := a.chooseOrder(ctx, statuses, a.listOwners(groups...), state.GetHighestRestoreID(), !options.DryRun)
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +100,7 @@ func (r *restoreRun) replayJournal(markPossiblyStored func([]confirmation) error
 	paths := listSkippedPaths(skipped) // They may depend on an unconfirmed update.
 	var markers []confirmation
 	for _, name := range unconfirmed {
-		entry, update, err := a.readJournalEntry(filepath.Join(index.directory, name))
+		entry, update, err := a.journal.readEntry(filepath.Join(index.directory, name))
 		if err != nil {
 			return nil, err
 		}
@@ -220,23 +219,11 @@ func (r *RestoreResult) addSealedEpochs(names []EpochName) {
 
 // checkActivatedGroupsReady fails if the restore would let new epochs use a group that ActivateGroups would not.
 func (a *Admin) checkActivatedGroupsReady(statuses []statusReply, plan *RestoreResult) error {
-	for _, owner := range a.listOwnersOfGroups(plan.ActivatedGroups) {
+	for _, owner := range a.listOwners(plan.ActivatedGroups...) {
 		isReady := slices.ContainsFunc(statuses, func(status statusReply) bool { return status.node == owner && status.response.GetReady() })
 		if group := a.layout.Group(owner); !isReady && !slices.Contains(plan.Groups, group) {
 			return fmt.Errorf("a restore of group %d activates it and the added group %d, but %s is not ready; start it first", slices.Max(plan.Groups), group, owner)
 		}
 	}
 	return nil
-}
-
-// listNewProofs returns one of proofs for each signer that state does not accuse.
-func listNewProofs(state *registry.State, proofs []*certificate.Evidence) []*certificate.Evidence {
-	var added []*certificate.Evidence
-	isAdded := map[certificate.PublicKey]bool{}
-	for _, proof := range proofs {
-		if !isAdded[proof.PublicKey] && state.FindEvidence(proof.PublicKey) == nil {
-			added, isAdded[proof.PublicKey] = append(added, proof), true
-		}
-	}
-	return added
 }

@@ -20,25 +20,10 @@ var (
 	errNoGroupWaits = errors.New("no running group waits for a restore with at least half of its owners; start all owners of the restored groups, " +
 		"or name the groups with --group or --all, since nodes cannot detect every rollback that includes their anchor directories")
 	// errSelectionChanged makes a restore that has changed nothing yet begin again.
-	errSelectionChanged = errors.New("more groups wait for a restore")
+	errSelectionChanged = FinalError("more groups wait for a restore")
 	// errUndecidedGroups reports groups whose operator has not said yet whether they were rolled back.
-	errUndecidedGroups = errors.New("only the operator can tell whether a group was rolled back")
+	errUndecidedGroups = FinalError("only the operator can tell whether a group was rolled back")
 )
-
-func (a *Admin) listGroupsWithMajority(statuses []statusReply, matches func(*qcmeshv1.GetStatusResponse) bool) []topology.GroupID {
-	return a.listGroupsWithCount(statuses, a.layout.Majority(), matches)
-}
-
-// listGroupsWithCount returns the groups in which at least minCount owners match.
-func (a *Admin) listGroupsWithCount(statuses []statusReply, minCount int, matches func(*qcmeshv1.GetStatusResponse) bool) []topology.GroupID {
-	counts := map[topology.GroupID]int{}
-	for _, status := range statuses {
-		if matches(status.response) {
-			counts[a.layout.Group(status.node)]++
-		}
-	}
-	return slices.DeleteFunc(a.listGroups(), func(group topology.GroupID) bool { return counts[group] < minCount })
-}
 
 // selectRestoreGroups returns the groups that options name, and those that nothing but a restore can reactivate.
 func (a *Admin) selectRestoreGroups(statuses []statusReply, options RestoreOptions) ([]topology.GroupID, error) {

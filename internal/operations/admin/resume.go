@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
-	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -79,7 +78,7 @@ func (a *Admin) selectResumeGroups(ctx context.Context, groups []topology.GroupI
 func (a *Admin) waitForRecoveryResults(ctx context.Context, groups []topology.GroupID) (statuses []statusReply, err error) {
 	startTime := time.Now()
 	err = a.waitUntil(ctx, func() error {
-		statuses = a.fetchStatuses(ctx, a.listOwnersOfGroups(groups))
+		statuses = a.fetchStatuses(ctx, a.listOwners(groups...))
 		if time.Since(startTime) > min(maxResumeDelay, a.Timeout/2) && hasAny(statuses, (*qcmeshv1.GetStatusResponse).GetNeedsResume) {
 			return nil
 		}
@@ -98,7 +97,7 @@ func (a *Admin) waitUntilGroupsDecide(ctx context.Context, groups []topology.Gro
 	var restoreErr error
 	err := a.waitUntil(ctx, func() error {
 		restoreErr = nil
-		for _, group := range a.listUnavailableGroups(ctx, a.fetchStatuses(ctx, a.listOwnersOfGroups(groups))) {
+		for _, group := range a.listUnavailableGroups(ctx, a.fetchStatuses(ctx, a.listOwners(groups...))) {
 			if !group.NeedsRestore {
 				return group.describeOutage()
 			}
@@ -122,59 +121,4 @@ func (a *Admin) listUnavailableGroups(ctx context.Context, statuses []statusRepl
 	}
 	state, isKnown := a.fetchStateIfAvailable(ctx, statuses)
 	return slices.DeleteFunc(groups, func(group GroupStatus) bool { return isKnown && isAdded(group) && int(group.ID) >= state.GroupCount() })
-}
-
-// fetchStateIfAvailable reads the registry only if statuses show a ready majority of its group.
-func (a *Admin) fetchStateIfAvailable(ctx context.Context, statuses []statusReply) (state *registry.State, isKnown bool) {
-	if !slices.Contains(a.listGroupsWithMajority(statuses, (*qcmeshv1.GetStatusResponse).GetReady), topology.RegistryGroup) {
-		return nil, false
-	}
-	state, err := a.fetchState(ctx)
-	return state, err == nil
-}
-
-// describeOutage says why `qcmesh resume` has not made an unavailable group decide.
-func (g *GroupStatus) describeOutage() error {
-	if g.NeedsRestore {
-		return fmt.Errorf("group %d does not decide: %s", g.ID, g.Advice)
-	}
-	if g.NeedsResume {
-		return fmt.Errorf("group %d waits for a new statement, because an owner has started or paused since the command began; check its machines, and run the command again", g.ID)
-	}
-	var cause, staleAdvice string
-	for _, node := range slices.Backward(g.Nodes) {
-		if node.Error != "" {
-			cause = node.ID + " does not answer: " + node.Error
-		} else if !node.Ready && cause == "" {
-			cause = node.ID + " waits for " + node.WaitingFor
-		}
-		if node.KnownStale {
-			staleAdvice = "; the disk of " + node.ID + " is known to be stale, so start the other owners or run `qcmesh restore`"
-		}
-	}
-	return fmt.Errorf("group %d does not decide: %s%s", g.ID, cause, staleAdvice)
-}
-
-// sendStatement signs a statement for the boot IDs in owners, which are of one group, and delivers it.
-func (a *Admin) sendStatement(ctx context.Context, owners []statusReply, isFirstStart bool) error {
-	statement := registry.ResumeStatement{Group: a.layout.Group(owners[0].node), IsFirstStart: isFirstStart}
-	for _, owner := range owners {
-		statement.BootIDs = append(statement.BootIDs, owner.response.BootId)
-	}
-	var failures []error
-	request := &qcmeshv1.ResumeRequest{SignedStatement: a.mesh.Authority.Sign(&statement)}
-	for _, result := range callEach(ctx, &a.Observer, listAnswering(owners), nodeClient.Resume, request) {
-		if result.err != nil {
-			failures = append(failures, fmt.Errorf("%s has not taken the statement: %w", result.node, result.err))
-		}
-	}
-	return errors.Join(failures...)
-}
-
-func hasTrust(status *qcmeshv1.GetStatusResponse, trust quorum.Trust) bool {
-	return status.GetDiskTrust() == trust.String()
-}
-
-func selectByTrust(statuses []statusReply, trust quorum.Trust) []statusReply {
-	return slices.DeleteFunc(slices.Clone(statuses), func(status statusReply) bool { return !hasTrust(status.response, trust) })
 }

@@ -9,9 +9,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 )
 
-// errRetired is the status of a node that the mesh has retired, but the admin directory has not.
-var errRetired = errors.New("its group is retired")
-
 // Retirement lists retired groups, and the nodes whose machines can be switched off.
 type Retirement struct {
 	Groups   []topology.GroupID `json:"retiredGroups"`
@@ -45,7 +42,7 @@ func (a *Admin) RetireGroups(ctx context.Context, groups []topology.GroupID) (*R
 		if err := a.waitForTransfers(ctx, statuses, remaining); err != nil {
 			return nil, err
 		}
-		return a.listOwnersOfGroups(groups), a.mesh.RetireGroups(groups)
+		return a.listOwners(groups...), a.mesh.RetireGroups(groups)
 	})
 	if err != nil {
 		return nil, err
@@ -57,20 +54,6 @@ func (a *Admin) RetireGroups(ctx context.Context, groups []topology.GroupID) (*R
 		}
 	}
 	return result, a.waitForAddressBook(ctx, listAnswering(statuses))
-}
-
-func (o *Observer) isRetired(group topology.GroupID) bool {
-	return o.addresses.Find(o.layout.Owner(group, 0)).IsRetired()
-}
-
-// getGroupCount includes the retired groups, whose IDs are never reused.
-func (o *Observer) getGroupCount() int { return o.addresses.CountGroups(o.layout) }
-
-func (o *Observer) checkGroupExists(group topology.GroupID) error {
-	if int(group) >= o.getGroupCount() {
-		return fmt.Errorf("group %d does not exist, expected 0 to %d", group, o.getGroupCount()-1)
-	}
-	return nil
 }
 
 // checkGroupsUnused fails unless groups have no records and will get none. Both
@@ -143,8 +126,8 @@ func (c answerCache) merge(statuses []statusReply) []statusReply {
 
 // checkTransfers fails if one of owners, which are the statuses of one group, can still transfer statements.
 // An owner that is not ready counts only if a majority answers, because a recovery needs one.
-func (o *Observer) checkTransfers(owners []statusReply, logSize uint64) error {
-	mayRecover := len(listAnswering(owners)) >= o.layout.Majority()
+func (a *Admin) checkTransfers(owners []statusReply, logSize uint64) error {
+	mayRecover := len(listAnswering(owners)) >= a.layout.Majority()
 	for _, owner := range owners {
 		status := owner.response
 		mayServe := owner.err == nil && (status.Ready || mayRecover && !status.NeedsRestore && !status.SplitView)

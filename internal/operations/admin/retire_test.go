@@ -15,7 +15,7 @@ func TestTransferCheckSkipsAnOwnerThatDoesNotAnswer(t *testing.T) {
 		for node := topology.NodeID(6); node < 10; node++ {
 			owners = append(owners, statusReply{node: node, response: &qcmeshv1.GetStatusResponse{HasPendingTransfer: hasPendingTransfer}})
 		}
-		if err := observer.checkTransfers(owners, 0); (err != nil) != hasPendingTransfer {
+		if err := (&Admin{Observer: *observer}).checkTransfers(owners, 0); (err != nil) != hasPendingTransfer {
 			t.Errorf("checkTransfers with HasPendingTransfer=%t returned %v", hasPendingTransfer, err)
 		}
 	}

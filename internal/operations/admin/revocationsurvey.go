@@ -96,7 +96,7 @@ func (s *revocationSurvey) askEndpoint(ctx context.Context, endpoint string) (is
 	var leaf *x509.Certificate
 	ctx = credentials.WithServerCertificate(ctx, &leaf)
 	single := *s.observer
-	single.addresses = topology.AddressBook{Nodes: []topology.Address{{API: endpoint}}}
+	single.addresses = buildEndpointBook(endpoint)
 	result := callEach(ctx, &single, single.listNodes(), nodeClient.GetTopology, &qcmeshv1.GetTopologyRequest{PlacementOffset: math.MaxUint32})[0]
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"net"
+	"os"
 	"slices"
 	"testing"
 
@@ -70,5 +71,26 @@ func TestToleratedFailuresAgreeWithTheStopCheck(t *testing.T) {
 			}
 		}
 		require.Equal(t, fmt.Sprint("tolerated failures of ", owners), observer.summarizeGroup(owners).ToleratedFailureCount, expected)
+	}
+}
+
+func TestCompareCheckpoints(t *testing.T) {
+	newReply := func(size uint64, head string) statusReply {
+		return statusReply{response: &qcmeshv1.GetStatusResponse{Checkpoint: &qcmeshv1.Checkpoint{Size: size, HeadHash: []byte(head)}}}
+	}
+	silent, alarmed := statusReply{err: os.ErrDeadlineExceeded}, statusReply{response: &qcmeshv1.GetStatusResponse{SplitView: true}}
+	for index, test := range []struct {
+		expected Consistency
+		replies  []statusReply
+	}{
+		{Consistent, []statusReply{newReply(1, "a"), newReply(1, "a")}},
+		{Lagging, []statusReply{newReply(1, "a"), newReply(2, "b")}},
+		{Incomplete, []statusReply{silent, newReply(1, "a"), newReply(1, "a")}},
+		{SplitView, []statusReply{newReply(1, "a"), newReply(1, "b"), silent}},
+		{SplitView, []statusReply{silent, alarmed}},
+	} {
+		if actual := compareCheckpoints(test.replies); actual != test.expected {
+			t.Errorf("case %d is %s, expected %s", index, actual, test.expected)
+		}
 	}
 }

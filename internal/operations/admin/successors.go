@@ -79,13 +79,13 @@ func (a *Admin) planSuccessors(view *RegistryView, epochs []*registry.Epoch) (_ 
 
 // readEndedEpochs returns the epochs that an update of the journal seals or prunes entirely for the authority.
 func (a *Admin) readEndedEpochs() (map[EpochName]bool, error) {
-	paths, err := a.listJournalPaths(journalSuffix)
+	paths, err := a.journal.listPaths(journalSuffix)
 	if err != nil {
 		return nil, err
 	}
 	isEnded := map[EpochName]bool{}
 	for _, path := range paths {
-		_, update, err := a.readJournalEntry(path)
+		_, update, err := a.journal.readEntry(path)
 		if err != nil {
 			return nil, err
 		}

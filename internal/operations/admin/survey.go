@@ -18,7 +18,6 @@ import (
 
 // bookSource describes the address book that an Observer's addresses come from.
 type bookSource struct {
-	version uint64
 	// anchor is nil without an admin directory. The addresses then come from GetTopology.
 	anchor *authority.Anchor
 	chain  authority.Chain
@@ -40,7 +39,7 @@ func (o *Observer) surveyMesh(ctx context.Context) (*Observer, []statusReply, er
 // fetchNewerAddresses replaces the addresses if one of statuses shows a newer address book.
 func (o *Observer) fetchNewerAddresses(ctx context.Context, statuses []statusReply) (isNewer bool, err error) {
 	var nodes []topology.NodeID
-	known := o.book.version
+	known := o.addresses.Version
 	for _, status := range statuses {
 		if status.response.GetAddressBookVersion() > known {
 			nodes = append(nodes, status.node)
@@ -54,8 +53,8 @@ func (o *Observer) fetchNewerAddresses(ctx context.Context, statuses []statusRep
 	} else {
 		err = o.fetchSignedAddresses(ctx, nodes)
 	}
-	if err == nil && o.book.version <= known {
-		err = fmt.Errorf("a node returned version %d", o.book.version)
+	if err == nil && o.addresses.Version <= known {
+		err = fmt.Errorf("a node returned version %d", o.addresses.Version)
 	}
 	if err != nil {
 		return false, fmt.Errorf("address book version %d is out of date, and the newer one of %s is unusable: %w", known, nodes[0], err)
@@ -68,7 +67,7 @@ func (o *Observer) fetchPublicAddresses(ctx context.Context, nodes []topology.No
 	if err != nil {
 		return err
 	}
-	book := topology.AddressBook{Growth: topology.GrowthStep(response.GrowthStep)}
+	book := topology.AddressBook{Version: response.AddressBookVersion, Growth: topology.GrowthStep(response.GrowthStep)}
 	layout := book.GetLayout(int(response.Replicas))
 	if layout.Replicas < 1 || len(response.Nodes)%layout.Replicas != 0 {
 		return fmt.Errorf("a node lists %d nodes in groups of %d", len(response.Nodes), layout.Replicas)
@@ -84,7 +83,7 @@ func (o *Observer) fetchPublicAddresses(ctx context.Context, nodes []topology.No
 			book.AddedNodes = append(book.AddedNodes, address)
 		}
 	}
-	o.layout, o.addresses, o.book.version = layout, book, response.AddressBookVersion
+	o.layout, o.addresses = layout, book
 	return nil
 }
 
@@ -106,40 +105,7 @@ func (o *Observer) fetchSignedAddresses(ctx context.Context, nodes []topology.No
 }
 
 func (o *Observer) useAddressBook(book *topology.AddressBook) {
-	o.addresses, o.book.version, o.layout = *book, book.Version, book.GetLayout(o.layout.CountInitialOwners())
-}
-
-// adoptAddressBook gives the admin directory the mesh's newest address book, and returns the statuses of its nodes.
-func (a *Admin) adoptAddressBook(ctx context.Context) ([]statusReply, error) {
-	current, statuses, err := a.surveyMesh(ctx)
-	if previous := a.mesh.AddressBook.Version; err == nil && current.book.version > previous {
-		if err := a.mesh.AdoptAddressBook(current.book.signed, a.reviewAdoption); err != nil {
-			return nil, err
-		}
-		a.Observer = *current
-		a.ReportProgress("warning: the admin directory had address book version %d, and has adopted version %d from the mesh", previous, a.book.version)
-	}
-	return statuses, err
-}
-
-// isMeshVisible reports whether a majority of every unretired group has answered, and so
-// a node with each change that has reached a majority of any group.
-func (a *Admin) isMeshVisible(statuses []statusReply) bool {
-	answering := a.listAnsweringGroups(statuses)
-	return !slices.ContainsFunc(statuses, func(status statusReply) bool {
-		return !errors.Is(status.err, errRetired) && !slices.Contains(answering, a.layout.Group(status.node))
-	})
-}
-
-func (a *Admin) listAnsweringGroups(statuses []statusReply) []topology.GroupID {
-	return a.listGroupsWithMajority(statuses, func(status *qcmeshv1.GetStatusResponse) bool { return status != nil })
-}
-
-// withVolatileAddressBook returns a copy of a that adopts and merges address books only in memory.
-func (a *Admin) withVolatileAddressBook() *Admin {
-	mesh := *a.mesh
-	mesh.IsReadOnly = true
-	return &Admin{Observer: a.Observer, mesh: &mesh, identity: a.identity}
+	o.addresses, o.layout = *book, book.GetLayout(o.layout.CountInitialOwners())
 }
 
 // isRejection reports whether err comes from a running node that does not trust this command, or the reverse.
@@ -159,3 +125,6 @@ func checkAdmitted(statuses []statusReply) error {
 	}
 	return nil
 }
+
+// errDivergentBook marks a newer address book that lacks a change of the admin directory's.
+var errDivergentBook = errors.New("is from another copy of the admin directory")

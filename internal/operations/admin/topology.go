@@ -84,7 +84,7 @@ func (a *Admin) DescribeTopology(ctx context.Context) (*Topology, error) {
 		return nil, err
 	}
 	result := &Topology{
-		Mesh: a.Mesh(), Replicas: a.layout.Replicas, AddressBookVersion: a.book.version,
+		Mesh: a.Mesh(), Replicas: a.layout.Replicas, AddressBookVersion: a.addresses.Version,
 		RegistrySource: log.Source, Warnings: a.mesh.ListPlacementWarnings(),
 	}
 	if log.Warning != "" {
@@ -115,35 +115,6 @@ func (a *Admin) describeGroup(id topology.GroupID, state *registry.State) Group 
 		group.State = GroupDrained
 	}
 	return group
-}
-
-// useNewestAddresses is adoptAddressBook for a command that must not change the admin directory's book.
-func (a *Admin) useNewestAddresses(ctx context.Context) error {
-	_, err := a.surveyNewestAddresses(ctx)
-	return err
-}
-
-// surveyNewestAddresses is useNewestAddresses, and returns the statuses of all nodes.
-func (a *Admin) surveyNewestAddresses(ctx context.Context) ([]statusReply, error) {
-	current, statuses, err := a.surveyMesh(ctx)
-	if own := a.mesh.AddressBook.Version; current.book.version > own && !a.isReader {
-		a.ReportProgress("warning: the admin directory has address book version %d; using version %d from the mesh", own, current.book.version)
-	}
-	a.Observer = *current
-	return statuses, err
-}
-
-// fetchRegistryForGroups also checks that every registered group has addresses.
-func (a *Admin) fetchRegistryForGroups(ctx context.Context) (*registry.State, error) {
-	state, err := a.FetchRegistry(ctx)
-	if err == nil && state.GroupCount() > a.getGroupCount() {
-		err = a.useNewestAddresses(ctx)
-	}
-	if groupCount := a.getGroupCount(); err == nil && state.GroupCount() > groupCount {
-		return nil, fmt.Errorf("the admin directory is out of date: it has %d groups, and the registry has %d; %s",
-			groupCount, state.GroupCount(), meshdirectory.StaleAdminAdvice)
-	}
-	return state, err
 }
 
 // AddNodes creates new groups and publishes their addresses. They get no
@@ -190,12 +161,12 @@ func (a *Admin) findActivatedGroupCount(ctx context.Context, statuses []statusRe
 		}
 		return state.GroupCount(), nil
 	}
-	paths, err := a.listJournalPaths(journalSuffix)
+	paths, err := a.journal.listPaths(journalSuffix)
 	if err != nil {
 		return 0, err
 	}
 	for _, path := range paths {
-		_, update, err := a.readJournalEntry(path)
+		_, update, err := a.journal.readEntry(path)
 		if err != nil {
 			return 0, err
 		}
@@ -339,7 +310,7 @@ func (a *Admin) publishAddressBook(ctx context.Context) (stored []topology.NodeI
 		if result.err == nil {
 			stored = append(stored, result.node)
 		} else if connect.CodeOf(result.err) == connect.CodeInvalidArgument && !a.addresses.Find(result.node).Keys.AwaitsReplacement {
-			rejection = fmt.Errorf("the admin directory has address book version %d, but %s rejects it: %w; run `qcmesh topology activate`", a.book.version, result.node, result.err)
+			rejection = fmt.Errorf("the admin directory has address book version %d, but %s rejects it: %w; run `qcmesh topology activate`", a.addresses.Version, result.node, result.err)
 		}
 	}
 	return stored, rejection
@@ -372,7 +343,7 @@ func (a *Admin) ActivateGroups(ctx context.Context) ([]topology.GroupID, error) 
 	}
 	added := slices.DeleteFunc(a.listGroups(), func(group topology.GroupID) bool { return int(group) < state.GroupCount() })
 	defer a.StartVouching(ctx)()
-	if err := a.waitForNodes(ctx, a.listOwnersOfGroups(added), checkReady); err != nil {
+	if err := a.waitForNodes(ctx, a.listOwners(added...), checkReady); err != nil {
 		return nil, fmt.Errorf("every added node must be ready: %w", err)
 	}
 	if err := a.mesh.FinishPendingAddition(); err != nil {

@@ -72,7 +72,7 @@ type ImportResult struct {
 // adopts the address book if it is newer. It contacts no node, and can be repeated. See admin.Admin.ImportLog for acceptsSuperseded.
 func (b *Backup) Import(mesh *admin.Admin, acceptsSuperseded bool) (result ImportResult, err error) {
 	for index, log := range b.manifest.Logs {
-		counts, err := mesh.ImportLog(log.getPrefix(b.directory), b.histories[index].State, acceptsSuperseded)
+		counts, err := admin.ImportLog(mesh, log.getPrefix(b.directory), b.histories[index].State, acceptsSuperseded)
 		if err != nil {
 			return result, err
 		}

@@ -46,16 +46,6 @@ func (a *Admin) revokeNode(ctx context.Context, id topology.NodeID, confirm Conf
 	return warnings, clientErr
 }
 
-func listAnswering(statuses []statusReply) []topology.NodeID {
-	var nodes []topology.NodeID
-	for _, status := range statuses {
-		if status.err == nil {
-			nodes = append(nodes, status.node)
-		}
-	}
-	return nodes
-}
-
 // waitForAddressBook waits until nodes have this administrator's address book.
 func (a *Admin) waitForAddressBook(ctx context.Context, nodes []topology.NodeID) error {
 	return a.waitForNodes(ctx, nodes, func(status *qcmeshv1.GetStatusResponse) error {

@@ -3,39 +3,49 @@ package admin
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"fmt"
+	"path/filepath"
 
+	"github.com/wilhaven/qcmesh/client"
+	"github.com/wilhaven/qcmesh/internal/base/endpoint"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
-// rejectRevokedServers returns a copy of config that also rejects the node keys
-// which book revokes.
-func rejectRevokedServers(config *tls.Config, book *topology.AddressBook) *tls.Config {
-	revocations := new(credentials.NodeRevocations)
-	for node, address := range book.All() {
-		revocations.RevokeBelow(node.String(), address.Keys.MinGeneration)
+// discover returns an observer with the identity in the client directory of meshDirectory, and with the
+// addresses that the mesh reports. It rejects revoked nodes. For needsMajority, see learnRevocations.
+func discover(ctx context.Context, meshDirectory string, options Options, needsMajority bool) (*Observer, error) {
+	directory := meshdirectory.GetClientDirectory(meshDirectory)
+	settings, err := client.LoadConfig(directory)
+	if err != nil {
+		return nil, fmt.Errorf("load the mesh in directory %s: %w", meshDirectory, err)
 	}
-	return revocations.RestrictConfig(config)
-}
-
-// discoverMesh replaces the endpoints of a client directory with the mesh's addresses, and
-// makes later handshakes reject revoked nodes.
-func (o *Observer) discoverMesh(ctx context.Context, replicas int, needsMajority bool) error {
-	endpoints := o.addresses
+	if err := endpoint.ValidateList(settings.Endpoints); err != nil {
+		return nil, fmt.Errorf("%s: %w", filepath.Join(directory, config.SettingsFile), err)
+	}
+	o := &Observer{Options: options, http: newHTTPClient(settings.TLS), addresses: buildEndpointBook(settings.Endpoints...)}
 	// This waits for the mesh to answer, possibly through a revoked node.
 	if err := o.fetchPublicAddresses(ctx, o.listNodes()); err != nil {
-		return err
+		return nil, err
 	}
-	replicas, discovered := cmp.Or(replicas, o.layout.Replicas), o.addresses
-	o.addresses = endpoints
-	hasRevocations, err := o.learnRevocations(ctx, replicas, needsMajority)
+	discovered := o.addresses
+	o.addresses = buildEndpointBook(settings.Endpoints...)
+	hasRevocations, err := o.learnRevocations(ctx, cmp.Or(settings.Replicas, o.layout.Replicas), needsMajority)
 	if err != nil || !hasRevocations {
 		o.addresses = discovered
-		return err
+		return o, err
 	}
-	return o.fetchPublicAddresses(ctx, o.listNodes())
+	return o, o.fetchPublicAddresses(ctx, o.listNodes())
+}
+
+// buildEndpointBook returns a book in which endpoints stand for nodes, whose real IDs are unknown.
+func buildEndpointBook(endpoints ...string) (book topology.AddressBook) {
+	for _, endpoint := range endpoints {
+		book.Nodes = append(book.Nodes, topology.Address{API: endpoint})
+	}
+	return book
 }
 
 // discardRevokedReplies replaces the reply of each revoked node with an error
