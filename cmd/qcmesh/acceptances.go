@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/retention"
 )
 
 // maxPrintedIncompleteEpochs keeps years of pruned epochs from filling the terminal.
@@ -20,7 +21,7 @@ const maxPrintedIncompleteEpochs = 10
 const toleratedClockSkew = 5 * time.Second
 
 func newAcceptancesCommand(global *globalOptions) *cobra.Command {
-	var query admin.AcceptanceQuery
+	var query retention.AcceptanceQuery
 	command := &cobra.Command{
 		Use:   "acceptances --since TIME",
 		Short: "Print the possibly accepted releases of a period as JSON Lines",
@@ -41,7 +42,7 @@ func newAcceptancesCommand(global *globalOptions) *cobra.Command {
 			return errors.New("--committee is empty, expected a name")
 		}
 		warnIfFuture(query.Since)
-		completeness, err := mesh.WriteAcceptances(ctx, query, os.Stdout)
+		completeness, err := retention.New(mesh).WriteAcceptances(ctx, query, os.Stdout)
 		if err != nil || !completeness.Incomplete {
 			return err
 		}

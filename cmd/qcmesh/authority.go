@@ -9,13 +9,15 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/keys"
+	"github.com/wilhaven/qcmesh/internal/operations/membership"
 )
 
 func newAuthorityCommand(global *globalOptions) *cobra.Command {
 	return newParentCommand("authority", "Enroll a recovery key, and replace the authority key with it", newEnrollCommand(global), newRotateCommand(global))
 }
 
-func (g *globalOptions) printAuthority(result *admin.Authority) error {
+func (g *globalOptions) printAuthority(result *keys.Authority) error {
 	printWarnings(result.Warnings)
 	return g.printResult(result, func(w io.Writer) {
 		fmt.Fprintf(w, "Generation:\t%d\nAuthority key:\t%s\nRecovery key:\t%s\nBack up the admin directory, and keep the recovery key offline.\n",
@@ -28,8 +30,8 @@ func newEnrollCommand(global *globalOptions) *cobra.Command {
 	addQuorumFlag(command)
 	path := command.Flags().String("recovery-key", "", "Ed25519 private key `file` outside the mesh directory, created if absent")
 	requireFlags(command, "recovery-key")
-	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
-		result, err := mesh.EnrollRecoveryKey(ctx, *path)
+	return global.bindAdmin(command, func(ctx context.Context, mesh *membership.Manager, _ []string) error {
+		result, err := keys.New(mesh).EnrollRecoveryKey(ctx, *path)
 		if err != nil {
 			return err
 		}
@@ -40,18 +42,18 @@ func newEnrollCommand(global *globalOptions) *cobra.Command {
 func newRotateCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "rotate --recovery-key FILE", Short: "Replace the authority key; the old one is not needed, and can then change nothing", Args: cobra.NoArgs}
 	addQuorumFlag(command)
-	var options admin.RotationOptions
+	var options keys.RotationOptions
 	command.Flags().StringVar(&options.RecoveryKeyPath, "recovery-key", "", "`file` of the enrolled recovery key")
 	command.Flags().StringVar(&options.NextRecoveryKeyPath, "next-recovery-key", "", "also replace the recovery key with this `file`, created if absent")
 	command.Flags().BoolVar(&options.DiscardNewerAddressBook, "discard-address-book", false, "override a newer address book that a stolen key signed")
 	reinstated := command.Flags().StringSlice("reinstate", nil, "`nodes` that get new keys for their existing disks, if their keys are revoked or from another copy of the admin directory")
 	options.Confirm = addConfirmationFlag(command, "continue even if keys become revoked, or revocations or groups of the discarded address book stay")
 	requireFlags(command, "recovery-key")
-	return global.bindAdminWith(admin.OpenWithoutAuthorityKey, command, func(ctx context.Context, mesh *admin.Admin, _ []string) (err error) {
+	return global.bindAdminWith(admin.OpenWithoutAuthorityKey, command, func(ctx context.Context, mesh *membership.Manager, _ []string) (err error) {
 		if options.ReinstatedNodes, err = parseEach(*reinstated, topology.ParseNodeID); err != nil {
 			return err
 		}
-		result, err := mesh.RotateAuthority(ctx, options)
+		result, err := keys.New(mesh).RotateAuthority(ctx, options)
 		if err != nil {
 			return err
 		}

@@ -14,6 +14,8 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/backup"
+	"github.com/wilhaven/qcmesh/internal/operations/membership"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 )
 
@@ -53,7 +55,7 @@ func newBackupCreateCommand(global *globalOptions) *cobra.Command {
 			return err
 		}
 		defer mesh.Close()
-		progress, err := writer.Update(ctx, admin.NewExporter(mesh))
+		progress, err := writer.Update(ctx, backup.NewExporter(mesh))
 		if err != nil {
 			return err
 		}
@@ -63,7 +65,7 @@ func newBackupCreateCommand(global *globalOptions) *cobra.Command {
 }
 
 // followMesh prints one line after each change.
-func (g *globalOptions) followMesh(ctx context.Context, writer *backup.Writer, options admin.Options) error {
+func (g *globalOptions) followMesh(ctx context.Context, writer *backup.Writer, options meshclient.Options) error {
 	var outputMutex sync.Mutex
 	err := writer.Follow(ctx, g.directory, options, func(progress backup.Progress) (err error) {
 		outputMutex.Lock()
@@ -140,13 +142,13 @@ func newBackupImportCommand(global *globalOptions) *cobra.Command {
 	addAdoptFlag(command)
 	const confirmFlag = "confirm-replaced-key"
 	isConfirmed := command.Flags().Bool(confirmFlag, false, "state that no thief of a replaced authority key can have changed the backup")
-	return global.bindAdminWith(admin.OpenOffline, command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
+	return global.bindAdminWith(admin.OpenOffline, command, func(ctx context.Context, mesh *membership.Manager, arguments []string) error {
 		source, err := backup.Read(ctx, arguments[0], printProgress)
 		if err != nil {
 			return err
 		}
 		result, err := source.Import(mesh, *isConfirmed)
-		if errors.Is(err, admin.ErrSupersededUpdates) {
+		if errors.Is(err, backup.ErrSupersededUpdates) {
 			return fmt.Errorf("%w; pass --%s if no thief of that key can have changed the backup", err, confirmFlag)
 		} else if err != nil {
 			return err

@@ -9,6 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/keys"
+	"github.com/wilhaven/qcmesh/internal/operations/membership"
 )
 
 const copyTrustAdvice = "Copy admin/ca.pem to every node's and client's directory outside this mesh directory."
@@ -24,27 +26,31 @@ func newCACommand(global *globalOptions) *cobra.Command {
 		command.Flags().BoolVar(&skipNodes, "force", false, "do not check the nodes, for example because they are stopped")
 	}
 	return newParentCommand("ca", "Replace the certificate authority, or change to a company's own",
-		global.bindCAStep(add, copyTrustAdvice, func(_ context.Context, mesh *admin.Admin) error { return mesh.AddCA(*certificatePath) }),
+		global.bindCAStep(add, copyTrustAdvice, func(_ context.Context, mesh *membership.Manager) error { return keys.New(mesh).AddCA(*certificatePath) }),
 		global.bindCAStep(activate, "Run `qcmesh identity renew` for every identity, then `qcmesh ca retire`.",
-			func(ctx context.Context, mesh *admin.Admin) error { return mesh.ActivateCA(ctx, skipNodes) }),
+			func(ctx context.Context, mesh *membership.Manager) error {
+				return keys.New(mesh).ActivateCA(ctx, skipNodes)
+			}),
 		global.bindCAStep(retire, copyTrustAdvice+"\nCheck receipts against admin/receipt-ca.pem, which keeps the retired CAs.",
-			func(ctx context.Context, mesh *admin.Admin) error { return mesh.RetireCAs(ctx, skipNodes, confirm) }),
+			func(ctx context.Context, mesh *membership.Manager) error {
+				return keys.New(mesh).RetireCAs(ctx, skipNodes, confirm)
+			}),
 	)
 }
 
 // bindCAStep makes command call run, and then print the trusted CAs and nextStep.
-func (g *globalOptions) bindCAStep(command *cobra.Command, nextStep string, run func(context.Context, *admin.Admin) error) *cobra.Command {
+func (g *globalOptions) bindCAStep(command *cobra.Command, nextStep string, run func(context.Context, *membership.Manager) error) *cobra.Command {
 	type trustedCA struct {
 		Name     string    `json:"name"`
 		NotAfter time.Time `json:"notAfter"`
 	}
 	command.Args = cobra.NoArgs
-	return g.bindAdminWith(admin.OpenOffline, command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
+	return g.bindAdminWith(admin.OpenOffline, command, func(ctx context.Context, mesh *membership.Manager, _ []string) error {
 		if err := run(ctx, mesh); err != nil {
 			return err
 		}
 		var trusted []trustedCA
-		for _, certificate := range mesh.ListCAs() {
+		for _, certificate := range keys.New(mesh).ListCAs() {
 			trusted = append(trusted, trustedCA{certificate.Subject.CommonName, certificate.NotAfter})
 		}
 		return g.printResult(map[string]any{"trusted": trusted}, func(w io.Writer) {
@@ -68,11 +74,11 @@ func newRequestCommand(global *globalOptions) *cobra.Command {
 		Long:  "Write request.pem in each DIRECTORY, by default the mesh directory's admin, client and node\ndirectories. The key stays.",
 	}
 	extraHosts := addExtraHostFlag(command)
-	return global.bindAdminWith(admin.OpenOffline, command, func(_ context.Context, mesh *admin.Admin, directories []string) error {
-		if err := mesh.AddExtraHosts(*extraHosts); err != nil {
+	return global.bindAdminWith(admin.OpenOffline, command, func(_ context.Context, mesh *membership.Manager, directories []string) error {
+		if err := keys.New(mesh).AddExtraHosts(*extraHosts); err != nil {
 			return err
 		}
-		requests, err := mesh.RequestCertificates(directories)
+		requests, err := keys.New(mesh).RequestCertificates(directories)
 		if err != nil {
 			return err
 		}
@@ -87,8 +93,8 @@ func newRequestCommand(global *globalOptions) *cobra.Command {
 
 func newInstallCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "install CERTIFICATE DIRECTORY", Short: "Check an external CA's certificate against request.pem, and make it cert.pem", Args: cobra.ExactArgs(2)}
-	return global.bindAdminWith(admin.OpenOffline, command, func(_ context.Context, mesh *admin.Admin, arguments []string) error {
-		installed, err := mesh.InstallCertificate(arguments[0], arguments[1])
+	return global.bindAdminWith(admin.OpenOffline, command, func(_ context.Context, mesh *membership.Manager, arguments []string) error {
+		installed, err := keys.New(mesh).InstallCertificate(arguments[0], arguments[1])
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/membership"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -15,8 +17,8 @@ import (
 // runFunc is the body of a command that works on a mesh through a T.
 type runFunc[T any] func(ctx context.Context, mesh T, arguments []string) error
 
-func addTimeoutFlag(command *cobra.Command) *admin.Options {
-	options := &admin.Options{Timeout: admin.DefaultTimeout, ReportProgress: printProgress}
+func addTimeoutFlag(command *cobra.Command) *meshclient.Options {
+	options := &meshclient.Options{Timeout: meshclient.DefaultTimeout, ReportProgress: printProgress}
 	command.Flags().Var((*positiveDuration)(&options.Timeout), "timeout", "time limit for each request to the mesh, with its retries")
 	return options
 }
@@ -38,13 +40,22 @@ func addQuorumFlag(command *cobra.Command) {
 }
 
 // bindAdmin makes command call run with the keys in the admin directory, which it locks from before it reads them.
-func (g *globalOptions) bindAdmin(command *cobra.Command, run runFunc[*admin.Admin]) *cobra.Command {
+func (g *globalOptions) bindAdmin(command *cobra.Command, run runFunc[*membership.Manager]) *cobra.Command {
 	return g.bindAdminWith(admin.Open, command, run)
 }
 
-func (g *globalOptions) bindAdminWith(open func(meshDirectory string) (*admin.Admin, error), command *cobra.Command, run runFunc[*admin.Admin]) *cobra.Command {
+func (g *globalOptions) bindAdminWith(open func(meshDirectory string) (*admin.Admin, error), command *cobra.Command, run runFunc[*membership.Manager]) *cobra.Command {
 	var unlock func()
-	bindOpened(command, run, func(ctx context.Context, options admin.Options) (_ *admin.Admin, err error) {
+	runWithFlags := func(ctx context.Context, session *admin.Admin, arguments []string) (err error) {
+		mesh := membership.New(session)
+		mesh.WithoutQuorum, _ = command.Flags().GetBool(withoutQuorumFlag) // Some commands lack both flags.
+		adopted, _ := command.Flags().GetStringSlice(adoptFlag)
+		if mesh.AdoptedNodes, err = parseEach(adopted, topology.ParseNodeID); err != nil {
+			return fmt.Errorf("--%s: %w", adoptFlag, err)
+		}
+		return run(ctx, mesh, arguments)
+	}
+	bindOpened(command, runWithFlags, func(ctx context.Context, options meshclient.Options) (_ *admin.Admin, err error) {
 		if unlock, err = meshdirectory.LockAdminDirectory(ctx, g.directory, options.Timeout); err != nil {
 			return nil, err
 		}
@@ -58,18 +69,18 @@ func (g *globalOptions) bindAdminWith(open func(meshDirectory string) (*admin.Ad
 // bindRegistryAdmin is bindAdmin without the lock, for a command that changes at most the registry.
 // The registry log orders such commands, and a long one must not delay a repair.
 func (g *globalOptions) bindRegistryAdmin(command *cobra.Command, run runFunc[*admin.Admin]) *cobra.Command {
-	return bindOpened(command, run, func(context.Context, admin.Options) (*admin.Admin, error) { return admin.Open(g.directory) })
+	return bindOpened(command, run, func(context.Context, meshclient.Options) (*admin.Admin, error) { return admin.Open(g.directory) })
 }
 
 // bindReader is bindAdmin for a command that signs nothing, and so also works
 // with only the client directory of an auditor or an administrator.
 func (g *globalOptions) bindReader(command *cobra.Command, run runFunc[*admin.Admin]) *cobra.Command {
-	return bindOpened(command, run, func(ctx context.Context, options admin.Options) (*admin.Admin, error) {
+	return bindOpened(command, run, func(ctx context.Context, options meshclient.Options) (*admin.Admin, error) {
 		return admin.OpenReader(ctx, g.directory, options)
 	})
 }
 
-func bindOpened(command *cobra.Command, run runFunc[*admin.Admin], open func(context.Context, admin.Options) (*admin.Admin, error)) *cobra.Command {
+func bindOpened(command *cobra.Command, run runFunc[*admin.Admin], open func(context.Context, meshclient.Options) (*admin.Admin, error)) *cobra.Command {
 	options := addTimeoutFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		mesh, err := open(command.Context(), *options)
@@ -78,32 +89,27 @@ func bindOpened(command *cobra.Command, run runFunc[*admin.Admin], open func(con
 		}
 		defer mesh.Close()
 		mesh.Options = *options
-		mesh.WithoutQuorum, _ = command.Flags().GetBool(withoutQuorumFlag) // Most commands lack both flags.
-		adopted, _ := command.Flags().GetStringSlice(adoptFlag)
-		if mesh.AdoptedNodes, err = parseEach(adopted, topology.ParseNodeID); err != nil {
-			return fmt.Errorf("--%s: %w", adoptFlag, err)
-		}
 		return run(command.Context(), mesh, arguments)
 	}
 	return command
 }
 
 // bindObserver is bindAdmin for a command that also works with only a client directory.
-func (g *globalOptions) bindObserver(command *cobra.Command, run runFunc[*admin.Observer]) *cobra.Command {
+func (g *globalOptions) bindObserver(command *cobra.Command, run runFunc[*meshclient.Observer]) *cobra.Command {
 	return g.bindObserverWith(admin.OpenObserver, command, run)
 }
 
-type openObserverFunc func(context.Context, string, admin.Options) (*admin.Observer, error)
+type openObserverFunc func(context.Context, string, meshclient.Options) (*meshclient.Observer, error)
 
-func (g *globalOptions) bindObserverWith(open openObserverFunc, command *cobra.Command, run runFunc[*admin.Observer]) *cobra.Command {
-	return g.bindJournaledObserver(open, command, func(ctx context.Context, mesh *admin.Observer, _ *journalFollower, arguments []string) error {
+func (g *globalOptions) bindObserverWith(open openObserverFunc, command *cobra.Command, run runFunc[*meshclient.Observer]) *cobra.Command {
+	return g.bindJournaledObserver(open, command, func(ctx context.Context, mesh *meshclient.Observer, _ *journalFollower, arguments []string) error {
 		return run(ctx, mesh, arguments)
 	})
 }
 
 // bindEvidenceReader saves every proof in the journal, and passes them to run.
-func (g *globalOptions) bindEvidenceReader(command *cobra.Command, run func(context.Context, *admin.Observer, *qcmeshv1.ListEvidenceResponse) error) *cobra.Command {
-	return g.bindJournaledObserver(admin.OpenObserver, command, func(ctx context.Context, mesh *admin.Observer, journal *journalFollower, _ []string) error {
+func (g *globalOptions) bindEvidenceReader(command *cobra.Command, run func(context.Context, *meshclient.Observer, *qcmeshv1.ListEvidenceResponse) error) *cobra.Command {
+	return g.bindJournaledObserver(admin.OpenObserver, command, func(ctx context.Context, mesh *meshclient.Observer, journal *journalFollower, _ []string) error {
 		list, err := mesh.FetchEvidence(ctx)
 		if err != nil {
 			return err
@@ -116,7 +122,7 @@ func (g *globalOptions) bindEvidenceReader(command *cobra.Command, run func(cont
 	})
 }
 
-func (g *globalOptions) bindJournaledObserver(open openObserverFunc, command *cobra.Command, run func(context.Context, *admin.Observer, *journalFollower, []string) error) *cobra.Command {
+func (g *globalOptions) bindJournaledObserver(open openObserverFunc, command *cobra.Command, run func(context.Context, *meshclient.Observer, *journalFollower, []string) error) *cobra.Command {
 	options := addTimeoutFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		mesh, err := open(command.Context(), g.directory, *options)

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/console"
+	"github.com/wilhaven/qcmesh/internal/operations/reports"
 )
 
 func newConsoleCommand(global *globalOptions) *cobra.Command {
@@ -28,7 +28,7 @@ func newConsoleCommand(global *globalOptions) *cobra.Command {
 			return err
 		}
 		defer listener.Close()
-		monitor, err := admin.OpenMonitor(command.Context(), global.directory, *options)
+		monitor, err := reports.OpenMonitor(command.Context(), global.directory, *options)
 		if err != nil {
 			return err
 		}

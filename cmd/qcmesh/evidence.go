@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wilhaven/qcmesh/internal/base/outputfile"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -36,7 +36,7 @@ func formatEvidenceRow(proof *qcmeshv1.Evidence) string {
 
 func newEvidenceListCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List the signers with evidence against them, and the revoked ones", Args: cobra.NoArgs}
-	return global.bindEvidenceReader(command, func(ctx context.Context, mesh *admin.Observer, list *qcmeshv1.ListEvidenceResponse) error {
+	return global.bindEvidenceReader(command, func(ctx context.Context, mesh *meshclient.Observer, list *qcmeshv1.ListEvidenceResponse) error {
 		revocations, err := mesh.FetchRevocations(ctx)
 		if err != nil {
 			return err
@@ -63,7 +63,7 @@ func newEvidenceExportCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "export", Short: "Write proofs as JSON, for \"evidence verify\" and \"restore\"", Args: cobra.NoArgs}
 	signer := command.Flags().String("signer", "", signerFlagUsage+" (default all)")
 	outputPath := command.Flags().String("output", "", "`file` for the proofs, which keeps those that it has (default standard output)")
-	return global.bindEvidenceReader(command, func(_ context.Context, _ *admin.Observer, list *qcmeshv1.ListEvidenceResponse) error {
+	return global.bindEvidenceReader(command, func(_ context.Context, _ *meshclient.Observer, list *qcmeshv1.ListEvidenceResponse) error {
 		if *signer == "" {
 			return exportEvidence(*outputPath, list)
 		}
@@ -120,7 +120,7 @@ func newEvidenceVerifyCommand(global *globalOptions) *cobra.Command {
 			checks, areAllValid := make([]proofCheck, len(proofs)), true
 			for index, proof := range proofs {
 				checks[index] = proofCheck{proof.PublicKey.String(), true, fmt.Sprintf("valid: signed two digests for mesh %q, %s", proof.Mesh, proof.Key)}
-				if err := admin.CheckEvidence(proof, meshName); err != nil {
+				if err := meshclient.CheckEvidence(proof, meshName); err != nil {
 					checks[index].Valid, checks[index].Message, areAllValid = false, "INVALID: "+err.Error(), false
 				}
 			}

@@ -13,6 +13,8 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/explain"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
+	"github.com/wilhaven/qcmesh/internal/operations/reports"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 )
 
@@ -31,13 +33,13 @@ func newExplainCommand(global *globalOptions) *cobra.Command {
 		},
 	}
 	return bindOpened(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
-		view, err := mesh.FetchKeyView(ctx, signed.Key)
+		view, err := reports.New(mesh).FetchKeyView(ctx, signed.Key)
 		if err != nil {
 			return err
 		}
 		explanation := explain.ExplainCertificate(signed, view)
 		return global.printResult(explanation, func(w io.Writer) { global.printExplanation(w, explanation, arguments[0]) })
-	}, func(ctx context.Context, options admin.Options) (*admin.Admin, error) {
+	}, func(ctx context.Context, options meshclient.Options) (*admin.Admin, error) {
 		return admin.OpenStatusReader(ctx, global.directory, options)
 	})
 }

@@ -15,10 +15,11 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/base/spreadsheet"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/reports"
 )
 
 func newExposureCommand(global *globalOptions) *cobra.Command {
-	var query admin.ExposureQuery
+	var query reports.ExposureQuery
 	command := &cobra.Command{
 		Use:   "exposure {--signer SIGNERS | --all}",
 		Short: "List the possibly accepted releases that carry any of some signers",
@@ -39,7 +40,7 @@ func newExposureCommand(global *globalOptions) *cobra.Command {
 		if *isCSV && global.json {
 			return errors.New("--csv and --json are both set, expected at most one")
 		}
-		exposure, err := mesh.FetchExposure(ctx, query)
+		exposure, err := reports.New(mesh).FetchExposure(ctx, query)
 		if err != nil {
 			return err
 		}
@@ -55,7 +56,7 @@ func newExposureCommand(global *globalOptions) *cobra.Command {
 	})
 }
 
-func printExposure(w io.Writer, exposure *admin.Exposure, query admin.ExposureQuery) {
+func printExposure(w io.Writer, exposure *reports.Exposure, query reports.ExposureQuery) {
 	fmt.Fprintln(w, "COMMITTEE\tEPOCH\tROUND\tHEAD DIGEST\tREMAINING WEIGHT\tTHRESHOLD\tTIME\tCLIENT\tSIGNERS")
 	for _, release := range exposure.Releases {
 		fmt.Fprintf(w, "%s\t%d\t%d\t%s\t%d\t%d\t%s\t%s\t%s\n", release.Committee, release.Epoch, release.Round, release.HeadDigest,
@@ -64,7 +65,7 @@ func printExposure(w io.Writer, exposure *admin.Exposure, query admin.ExposureQu
 	printExposureSummary(w, exposure, query)
 }
 
-func printExposureSummary(w io.Writer, exposure *admin.Exposure, query admin.ExposureQuery) {
+func printExposureSummary(w io.Writer, exposure *reports.Exposure, query reports.ExposureQuery) {
 	subject := exposure.Signer
 	if len(exposure.Signers) != 1 {
 		subject = fmt.Sprintf("any of %d signers", len(exposure.Signers))
@@ -77,7 +78,7 @@ func printExposureSummary(w io.Writer, exposure *admin.Exposure, query admin.Exp
 }
 
 // selectIncompleteStatus returns the exit status for an incomplete list.
-func selectIncompleteStatus(c *admin.Completeness) int {
+func selectIncompleteStatus(c *reports.Completeness) int {
 	if c.IsCompleteForRetainedEpochs() {
 		return exitReconcile
 	}
@@ -85,7 +86,7 @@ func selectIncompleteStatus(c *admin.Completeness) int {
 }
 
 // printCompleteness gives the reasons for which a list is incomplete, with up to maxEpochCount of the epochs.
-func printCompleteness(w io.Writer, c *admin.Completeness, maxEpochCount int) {
+func printCompleteness(w io.Writer, c *reports.Completeness, maxEpochCount int) {
 	if c.RolledBack {
 		fmt.Fprintln(w, "The list is incomplete: the mesh was rolled back.")
 	}
@@ -109,7 +110,7 @@ func printCompleteness(w io.Writer, c *admin.Completeness, maxEpochCount int) {
 	}
 }
 
-func writeExposureCSV(w io.Writer, releases []*admin.Release) error {
+func writeExposureCSV(w io.Writer, releases []*reports.Release) error {
 	rows := [][]string{{"committee", "epoch", "round", "headDigest", "remainingWeight", "threshold", "time", "client", "signers"}}
 	for _, release := range releases {
 		rows = append(rows, []string{

@@ -10,6 +10,8 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
+	"github.com/wilhaven/qcmesh/internal/operations/keys"
+	"github.com/wilhaven/qcmesh/internal/operations/membership"
 )
 
 func newIdentityCommand(global *globalOptions) *cobra.Command {
@@ -23,7 +25,7 @@ func addValidityFlag(command *cobra.Command) *time.Duration {
 	return &validity
 }
 
-func printIdentities(w io.Writer, identities ...admin.IssuedIdentity) {
+func printIdentities(w io.Writer, identities ...keys.IssuedIdentity) {
 	fmt.Fprintln(w, "NAME\tEXPIRES\tDIRECTORY")
 	for _, issued := range identities {
 		fmt.Fprintf(w, "%s\t%s\t%s\n", issued.Name, issued.NotAfter.Format(time.RFC3339), issued.Directory)
@@ -40,8 +42,8 @@ func newIssueCommand(global *globalOptions) *cobra.Command {
 	outputDirectory := command.Flags().String("output", "", "`directory` for ca.pem, cert.pem, key.pem and config.json")
 	validity := addValidityFlag(command)
 	requireFlags(command, "output")
-	return global.bindAdminWith(admin.OpenOffline, command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
-		issued, err := mesh.IssueIdentity(ctx, arguments[0], *outputDirectory, *validity)
+	return global.bindAdminWith(admin.OpenOffline, command, func(ctx context.Context, mesh *membership.Manager, arguments []string) error {
+		issued, err := keys.New(mesh).IssueIdentity(ctx, arguments[0], *outputDirectory, *validity)
 		if err != nil {
 			return err
 		}
@@ -63,11 +65,11 @@ func newRenewCommand(global *globalOptions) *cobra.Command {
 			"directories. The key stays. A running process uses the new file from its next handshake.",
 	}
 	validity, extraHosts := addValidityFlag(command), addExtraHostFlag(command)
-	return global.bindAdminWith(admin.OpenOffline, command, func(_ context.Context, mesh *admin.Admin, directories []string) error {
-		if err := mesh.AddExtraHosts(*extraHosts); err != nil {
+	return global.bindAdminWith(admin.OpenOffline, command, func(_ context.Context, mesh *membership.Manager, directories []string) error {
+		if err := keys.New(mesh).AddExtraHosts(*extraHosts); err != nil {
 			return err
 		}
-		renewed, err := mesh.RenewIdentities(directories, *validity)
+		renewed, err := keys.New(mesh).RenewIdentities(directories, *validity)
 		if err != nil {
 			return err
 		}
@@ -80,8 +82,8 @@ func newRevokeCommand(global *globalOptions) *cobra.Command {
 	addQuorumFlag(command)
 	confirm := addConfirmationFlag(command, "continue even if a group loses its majority")
 	allowNode := command.Flags().Bool("force", false, "allow revoking a node, which then stops until \"topology replace\" gives it a new key")
-	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
-		warnings, err := mesh.RevokeIdentity(ctx, arguments[0], *allowNode, confirm)
+	return global.bindAdmin(command, func(ctx context.Context, mesh *membership.Manager, arguments []string) error {
+		warnings, err := keys.New(mesh).RevokeIdentity(ctx, arguments[0], *allowNode, confirm)
 		if err != nil {
 			return err
 		}

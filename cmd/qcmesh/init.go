@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 )
 
@@ -61,7 +61,7 @@ func (f *initFlags) initMesh(command *cobra.Command, directory string) (err erro
 	}
 	warnings := mesh.ListPlacementWarnings()
 	if f.hostsPath != "" && options.AnchorDirectory == "" {
-		warnings = append(warnings, "without --anchor-directory the anchors are undeclared: "+admin.UndeclaredAnchorAdvice)
+		warnings = append(warnings, "without --anchor-directory the anchors are undeclared: "+meshclient.UndeclaredAnchorAdvice)
 	}
 	if f.hostsPath != "" {
 		warnings = append(warnings, fmt.Sprintf("move %s to an offline medium; only that key can replace a lost or stolen authority key", meshdirectory.GetInitialRecoveryKeyPath(directory)))

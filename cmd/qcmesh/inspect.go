@@ -13,6 +13,8 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
+	"github.com/wilhaven/qcmesh/internal/operations/reports"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -21,7 +23,7 @@ func newRecordCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "record --committee NAME --epoch N --round N", Short: "Show a decision key's owners, statements and acceptance marks", Args: cobra.NoArgs}
 	addKeyFlags(command, &key)
 	requireFlags(command, keyFlagNames...)
-	return global.bindObserver(command, func(ctx context.Context, mesh *admin.Observer, _ []string) error {
+	return global.bindObserver(command, func(ctx context.Context, mesh *meshclient.Observer, _ []string) error {
 		record, err := mesh.FetchRecord(ctx, key)
 		if err != nil {
 			return fmt.Errorf("read %s: %w", key, err)
@@ -64,7 +66,7 @@ func newCommitteeCommand(global *globalOptions) *cobra.Command {
 			return err
 		}
 		name := strings.Join(arguments, "")
-		list, err := admin.DescribeCommittees(view, name)
+		list, err := reports.DescribeCommittees(view, name)
 		if err != nil {
 			return err
 		}
@@ -77,11 +79,11 @@ func newCommitteeCommand(global *globalOptions) *cobra.Command {
 	})
 }
 
-func printCommittees(w io.Writer, committees []admin.Committee, withMembers bool) {
+func printCommittees(w io.Writer, committees []reports.Committee, withMembers bool) {
 	fmt.Fprintln(w, "COMMITTEE\tEPOCH\tMEMBERS\tATTAINABLE WEIGHT\tTHRESHOLD\tSTATE")
 	for _, committee := range committees {
 		state := string(committee.State)
-		if committee.State != admin.CommitteeSealed && committee.SealedThroughRound != nil {
+		if committee.State != reports.CommitteeSealed && committee.SealedThroughRound != nil {
 			state += fmt.Sprintf(", sealed through round %d", *committee.SealedThroughRound)
 		}
 		if round := committee.PendingSealThroughRound; round != nil && *round == registry.AllRounds {
@@ -115,7 +117,7 @@ func newLineageCommand(global *globalOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		first, second := admin.ResolveLineageID(view.State, arguments[0]), admin.ResolveLineageID(view.State, arguments[1])
+		first, second := reports.ResolveLineageID(view.State, arguments[0]), reports.ResolveLineageID(view.State, arguments[1])
 		trace, err := view.Lineage().TraceSharedAncestor(first, second)
 		if err != nil {
 			return err

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -32,7 +33,7 @@ type journalFollower struct {
 	background  sync.WaitGroup
 }
 
-func startJournalFollower(ctx context.Context, meshDirectory string, options admin.Options) *journalFollower {
+func startJournalFollower(ctx context.Context, meshDirectory string, options meshclient.Options) *journalFollower {
 	f := &journalFollower{complete: func(ctx context.Context) error { return completeJournal(ctx, meshDirectory, options) }}
 	f.start(ctx)
 	return f
@@ -113,7 +114,7 @@ func saveToJournal(meshDirectory string, save func(*admin.Admin) error) {
 	}
 }
 
-func completeJournal(ctx context.Context, meshDirectory string, options admin.Options) error {
+func completeJournal(ctx context.Context, meshDirectory string, options meshclient.Options) error {
 	authority, err := admin.OpenWithoutAuthorityKey(meshDirectory)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
 		return nil // Only an administrator has a journal.

@@ -14,10 +14,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/retention"
 )
 
 func newPruneCommand(global *globalOptions) *cobra.Command {
-	var options admin.RetentionOptions
+	var options retention.RetentionOptions
 	command := &cobra.Command{
 		Use:   "prune --older-than AGE",
 		Short: "Seal and prune the committee epochs that were superseded more than AGE ago",
@@ -40,14 +41,14 @@ func newPruneCommand(global *globalOptions) *cobra.Command {
 	isConfirmed := command.Flags().BoolP("yes", "y", false, "do not ask on a terminal")
 	requireFlags(command, "older-than")
 	return global.bindRegistryAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
-		options.Review = func(epochs []admin.SupersededEpoch) error {
+		options.Review = func(epochs []retention.SupersededEpoch) error {
 			printRetentionScope(epochs)
 			if *isConfirmed {
 				return nil
 			}
 			return confirmOnTerminal(ctx, "A seal and a prune are permanent. Continue?", false)
 		}
-		result, err := mesh.PruneSupersededEpochs(ctx, options)
+		result, err := retention.New(mesh).PruneSupersededEpochs(ctx, options)
 		if err != nil {
 			return err
 		}
@@ -82,17 +83,17 @@ func parseAge(text string) (time.Duration, error) {
 }
 
 // printRetentionScope summarizes epochs, which is not empty.
-func printRetentionScope(epochs []admin.SupersededEpoch) {
+func printRetentionScope(epochs []retention.SupersededEpoch) {
 	committees := map[string]bool{}
 	for _, epoch := range epochs {
 		committees[epoch.Committee] = true
 	}
-	newest := slices.MaxFunc(epochs, func(a, b admin.SupersededEpoch) int { return a.SupersededAt.Compare(b.SupersededAt) })
+	newest := slices.MaxFunc(epochs, func(a, b retention.SupersededEpoch) int { return a.SupersededAt.Compare(b.SupersededAt) })
 	printProgress("Selected %d epochs of %d committees, which --dry-run lists. The newest is committee %q epoch %d, superseded at %s.",
 		len(epochs), len(committees), newest.Committee, newest.Epoch, newest.SupersededAt.Format(time.RFC3339))
 }
 
-func listRetentionWarnings(result *admin.RetentionResult) (warnings []string) {
+func listRetentionWarnings(result *retention.RetentionResult) (warnings []string) {
 	if kept := result.InUseEpochs; len(kept) > 0 {
 		warnings = append(warnings, fmt.Sprintf("keeping %d superseded epochs of committees that still use them, such as committee %q epoch %d",
 			len(kept), kept[0].Committee, kept[0].Epoch))
@@ -105,7 +106,7 @@ func listRetentionWarnings(result *admin.RetentionResult) (warnings []string) {
 	return warnings
 }
 
-func printRetention(w io.Writer, result *admin.RetentionResult, isDryRun bool) {
+func printRetention(w io.Writer, result *retention.RetentionResult, isDryRun bool) {
 	action := "Sealed and pruned"
 	if isDryRun {
 		action = "Would seal and prune"

@@ -10,7 +10,8 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/base/outputfile"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/backup"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/registryexport"
 )
 
@@ -25,7 +26,7 @@ func newRegistryExportCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "export --output FILE", Short: "Save the whole registry log for offline checks; any identity may", Args: cobra.NoArgs}
 	path := command.Flags().String("output", "", "the `file` to write, or - for standard output; replaces only an export that the log continues")
 	requireFlags(command, "output")
-	return global.bindObserver(command, func(ctx context.Context, mesh *admin.Observer, _ []string) error {
+	return global.bindObserver(command, func(ctx context.Context, mesh *meshclient.Observer, _ []string) error {
 		var earlier *registry.Checkpoint
 		format := outputfile.Format{Name: "an export of the registry", Recognize: func(path string) error {
 			saved, err := registryexport.ReadCheckpoint(path)
@@ -34,10 +35,10 @@ func newRegistryExportCommand(global *globalOptions) *cobra.Command {
 		}}
 		var checkpoint registry.Checkpoint
 		err := writeOutput(*path, format, func(output io.Writer) (err error) {
-			checkpoint, err = admin.ExportRegistry(ctx, mesh, output, earlier)
+			checkpoint, err = backup.ExportRegistry(ctx, mesh, output, earlier)
 			return err
 		})
-		if errors.Is(err, admin.ErrLogDiverges) {
+		if errors.Is(err, backup.ErrLogDiverges) {
 			return fmt.Errorf("%w in %s, which is unchanged; keep it, export to another path, and pass both files to `qcmesh registry verify`", err, *path)
 		}
 		if err != nil || isStandardOutput(*path) {

@@ -10,7 +10,9 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/base/outputfile"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/membership"
 	"github.com/wilhaven/qcmesh/internal/operations/registryfile"
+	"github.com/wilhaven/qcmesh/internal/operations/restore"
 )
 
 // successorFormat recognizes only committee lines, so that no file with lineage is replaced.
@@ -36,7 +38,7 @@ func newSuccessorsCommand(global *globalOptions) *cobra.Command {
 	path := command.Flags().String("output", "", "the `file` to write, or - for standard output")
 	requireFlags(command, "output")
 	return global.bindRegistryAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
-		successors, err := mesh.FetchSuccessors(ctx)
+		successors, err := restore.New(membership.New(mesh)).FetchSuccessors(ctx)
 		if err != nil {
 			return err
 		}
@@ -48,7 +50,7 @@ func newSuccessorsCommand(global *globalOptions) *cobra.Command {
 		result := struct {
 			File           string `json:"file"`
 			SuccessorCount int    `json:"successorCount"`
-			admin.OmittedCommittees
+			restore.OmittedCommittees
 		}{*path, len(successors.Update.Committees), successors.OmittedCommittees}
 		return global.printResult(result, func(w io.Writer) {
 			fmt.Fprintf(w, "Wrote the next epochs of %d committees to %s.\n", result.SuccessorCount, escapeControlCharacters(*path))
@@ -56,7 +58,7 @@ func newSuccessorsCommand(global *globalOptions) *cobra.Command {
 	})
 }
 
-func describeOmittedCommittees(omitted admin.OmittedCommittees) (lines []string) {
+func describeOmittedCommittees(omitted restore.OmittedCommittees) (lines []string) {
 	if names := omitted.Ended; len(names) > 0 {
 		lines = append(lines, fmt.Sprintf("%d committees get no successor, because a seal line has ended their highest epoch: %s", len(names), formatNames(names)))
 	}

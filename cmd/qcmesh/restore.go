@@ -11,8 +11,9 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/base/textfile"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/membership"
 	"github.com/wilhaven/qcmesh/internal/operations/registryfile"
+	"github.com/wilhaven/qcmesh/internal/operations/restore"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 )
 
@@ -24,7 +25,7 @@ const (
 
 func newRestoreCommand(global *globalOptions) *cobra.Command {
 	var (
-		options                                                          admin.RestoreOptions
+		options                                                          restore.RestoreOptions
 		groupTexts, replacedTexts, stoppedTexts, logTexts, evidencePaths []string
 	)
 	command := &cobra.Command{
@@ -45,7 +46,7 @@ func newRestoreCommand(global *globalOptions) *cobra.Command {
 	flags.BoolVar(&options.DryRun, "dry-run", false, "check the preconditions, print the effect and change nothing in the mesh")
 	isConfirmed := flags.BoolP("yes", "y", false, "do not ask for confirmation on a terminal")
 	command.MarkFlagsMutuallyExclusive("group", "all")
-	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) (err error) {
+	return global.bindAdmin(command, func(ctx context.Context, mesh *membership.Manager, _ []string) (err error) {
 		options.Groups, err = parseEach(groupTexts, parseGroupID)
 		if err != nil {
 			return err
@@ -67,14 +68,14 @@ func newRestoreCommand(global *globalOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		options.Review = func(plan *admin.RestoreResult) error {
+		options.Review = func(plan *restore.RestoreResult) error {
 			printRestorePlan(os.Stderr, plan)
 			if *isConfirmed {
 				return nil
 			}
 			return confirmOnTerminal(ctx, "Restore these groups?", slices.Contains(evidencePaths, textfile.StandardInput))
 		}
-		options.Report = func(result *admin.RestoreResult) error {
+		options.Report = func(result *restore.RestoreResult) error {
 			printFirstWarnings(result.Warnings)
 			return global.printResult(result, func(w io.Writer) {
 				fmt.Fprintf(w, "Restored groups %v and replayed %d updates. %d committees need a new epoch.\n",
@@ -83,7 +84,7 @@ func newRestoreCommand(global *globalOptions) *cobra.Command {
 				printNextSteps(w, global.directory, result)
 			})
 		}
-		plan, err := mesh.Restore(ctx, options)
+		plan, err := restore.New(mesh).Restore(ctx, options)
 		if err != nil || !options.DryRun {
 			return err
 		}
@@ -98,7 +99,7 @@ func newRestoreCommand(global *globalOptions) *cobra.Command {
 	})
 }
 
-func printRestorePlan(w io.Writer, plan *admin.RestoreResult) {
+func printRestorePlan(w io.Writer, plan *restore.RestoreResult) {
 	fmt.Fprintf(w, "A restore would seal the committee epochs of groups %v.\n", plan.Groups)
 	fmt.Fprintln(w, "No other copy of their nodes may start again: it would not know the seals.")
 	if plan.ReplayedUpdateCount > 0 {
@@ -116,7 +117,7 @@ func printRestorePlan(w io.Writer, plan *admin.RestoreResult) {
 	fmt.Fprintf(w, "It would permanently seal %d epochs, and %d committees would need a new epoch.\n", plan.SealedEpochCount, len(plan.SealedEpochs))
 }
 
-func printSealedEpochs(w io.Writer, result *admin.RestoreResult, predicate string) {
+func printSealedEpochs(w io.Writer, result *restore.RestoreResult, predicate string) {
 	for index, epoch := range result.SealedEpochs {
 		if index == maxSummaryLines {
 			fmt.Fprintf(w, "  and %d more\n", len(result.SealedEpochs)-index)
@@ -139,7 +140,7 @@ func printFirstWarnings(warnings []string) {
 	printWarnings(warnings)
 }
 
-func printNextSteps(w io.Writer, meshDirectory string, result *admin.RestoreResult) {
+func printNextSteps(w io.Writer, meshDirectory string, result *restore.RestoreResult) {
 	for _, line := range describeOmittedCommittees(result.OmittedCommittees) {
 		fmt.Fprintf(w, "%s.\n", line)
 	}

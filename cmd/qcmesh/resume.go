@@ -9,6 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/membership"
+	"github.com/wilhaven/qcmesh/internal/operations/restore"
 )
 
 func newResumeCommand(global *globalOptions) *cobra.Command {
@@ -27,7 +29,7 @@ func newResumeCommand(global *globalOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		result, err := mesh.Resume(ctx, groups, func(plan *admin.Resumption) error {
+		result, err := restore.New(membership.New(mesh)).Resume(ctx, groups, func(plan *restore.Resumption) error {
 			printProgress("Groups %v wait, with %s.", plan.Groups, strings.Join(plan.Nodes, ", "))
 			if *isConfirmed {
 				return nil

@@ -5,11 +5,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/membership"
 )
 
 // addConfirmationFlag adds --yes to command. The returned function requires that flag, or an answer on the terminal.
-func addConfirmationFlag(command *cobra.Command, usage string) admin.ConfirmFunc {
+func addConfirmationFlag(command *cobra.Command, usage string) membership.ConfirmFunc {
 	isConfirmed := command.Flags().BoolP("yes", "y", false, usage)
 	return func(ctx context.Context, damage string) error {
 		if *isConfirmed {

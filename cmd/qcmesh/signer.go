@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/reports"
 )
 
 // maxSignerTableRows bounds each table of `signer show`. Its JSON is complete.
@@ -29,7 +30,7 @@ func newSignerCommand(global *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			report, err := admin.DescribeSigner(view, arguments[0])
+			report, err := reports.DescribeSigner(view, arguments[0])
 			if err != nil {
 				return err
 			}
@@ -37,23 +38,23 @@ func newSignerCommand(global *globalOptions) *cobra.Command {
 		}))
 }
 
-func formatLineageStatus(node admin.LineageNode) string {
+func formatLineageStatus(node reports.LineageNode) string {
 	switch {
 	case node.RevokedID != "" && node.RevokedID != node.ID:
 		return fmt.Sprintf("%s (ancestor %s is revoked)", node.Status, node.RevokedID)
-	case node.RevokedID != "" && node.Status != admin.LineageRevoked && node.Status != admin.LineageRevocationPending:
+	case node.RevokedID != "" && node.Status != reports.LineageRevoked && node.Status != reports.LineageRevocationPending:
 		return fmt.Sprintf("%s (also revoked)", node.Status)
 	}
 	return string(node.Status)
 }
 
-func printSignerReport(w io.Writer, report *admin.SignerReport) {
+func printSignerReport(w io.Writer, report *reports.SignerReport) {
 	fmt.Fprintf(w, "ID:\t%s\nPublic key:\t%s\nStatus:\t%s\nParents:\t%s\n", report.ID, cmp.Or(report.PublicKey, "none"),
 		formatLineageStatus(report.LineageNode), cmp.Or(formatNames(report.Parents), "none"))
 	if len(report.FormerCommittees) > 0 {
 		fmt.Fprintf(w, "Former committees:\t%s\n", formatNames(report.FormerCommittees))
 	}
-	printSignerTable(w, "Committee epochs", "COMMITTEE\tEPOCH\tSTATE\tATTAINABLE WEIGHT\tIF REVOKED\tTHRESHOLD\tMEMBERS", report.Epochs, func(epoch admin.SignerEpoch) string {
+	printSignerTable(w, "Committee epochs", "COMMITTEE\tEPOCH\tSTATE\tATTAINABLE WEIGHT\tIF REVOKED\tTHRESHOLD\tMEMBERS", report.Epochs, func(epoch reports.SignerEpoch) string {
 		members := make([]string, len(epoch.Members))
 		for index, member := range epoch.Members {
 			members[index] = fmt.Sprintf("%s (%s)", member.ID, member.Status)
@@ -61,13 +62,13 @@ func printSignerReport(w io.Writer, report *admin.SignerReport) {
 		return fmt.Sprintf("%s\t%d\t%s\t%d\t%d\t%d\t%s", epoch.Committee, epoch.Epoch, epoch.State,
 			epoch.AttainableWeight, epoch.WeightIfRevoked, epoch.Threshold, formatNames(members))
 	})
-	printSignerTable(w, "Ancestors", "ID\tSTATUS\tPARENTS", report.Ancestors, func(node admin.LineageNode) string {
+	printSignerTable(w, "Ancestors", "ID\tSTATUS\tPARENTS", report.Ancestors, func(node reports.LineageNode) string {
 		return fmt.Sprintf("%s\t%s\t%s", node.ID, formatLineageStatus(node), formatNames(node.Parents))
 	})
-	printSignerTable(w, "Descendant signers", "ID\tSTATUS\tPUBLIC KEY", report.Descendants, func(node admin.LineageNode) string {
+	printSignerTable(w, "Descendant signers", "ID\tSTATUS\tPUBLIC KEY", report.Descendants, func(node reports.LineageNode) string {
 		return fmt.Sprintf("%s\t%s\t%s", node.ID, formatLineageStatus(node), node.PublicKey)
 	})
-	printSignerTable(w, "Proofs of equivocation", "SIGNER\tSTATE\tCOMMITTEE\tEPOCH\tROUND\tHEAD DIGESTS", report.Proofs, func(proof admin.SignerProof) string {
+	printSignerTable(w, "Proofs of equivocation", "SIGNER\tSTATE\tCOMMITTEE\tEPOCH\tROUND\tHEAD DIGESTS", report.Proofs, func(proof reports.SignerProof) string {
 		state, digests := "pending", make([]string, len(proof.HeadDigests))
 		if proof.Stored {
 			state = "stored"

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 )
 
 func newStatusCommand(global *globalOptions) *cobra.Command {
@@ -21,7 +22,7 @@ func newStatusCommand(global *globalOptions) *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	command.Flags().StringVar(&stoppedName, "safe-to-stop", "", "check that every group can decide without the node, host or site of this `name`, and let it recover")
-	return global.bindObserverWith(admin.OpenStatusObserver, command, func(ctx context.Context, mesh *admin.Observer, _ []string) error {
+	return global.bindObserverWith(admin.OpenStatusObserver, command, func(ctx context.Context, mesh *meshclient.Observer, _ []string) error {
 		if !command.Flags().Changed("safe-to-stop") {
 			status := mesh.FetchStatus(ctx)
 			return global.printAnswer(status.IsAvailable(), exitNegative, status, func(w io.Writer) { printStatus(w, status) })
@@ -41,7 +42,7 @@ func newStatusCommand(global *globalOptions) *cobra.Command {
 }
 
 // checkSafeToStop reads name as a node's ID, and as a host or a site. If it is both, the check must pass for each.
-func checkSafeToStop(ctx context.Context, mesh *admin.Observer, name string) (admin.StopCheck, error) {
+func checkSafeToStop(ctx context.Context, mesh *meshclient.Observer, name string) (meshclient.StopCheck, error) {
 	if _, err := topology.ParseNodeID(name); err != nil {
 		return mesh.CheckDomainSafeToStop(ctx, name)
 	}
@@ -54,12 +55,12 @@ func checkSafeToStop(ctx context.Context, mesh *admin.Observer, name string) (ad
 		}
 	}
 	if err != nil {
-		return admin.StopCheck{}, err
+		return meshclient.StopCheck{}, err
 	}
 	return mesh.CheckSafeToStop(ctx, id), nil
 }
 
-func printRegistrySummary(w io.Writer, summary *admin.RegistrySummary) {
+func printRegistrySummary(w io.Writer, summary *meshclient.RegistrySummary) {
 	if summary == nil {
 		fmt.Fprintln(w, "Revoked signers and disabled epochs are unknown: no ready owner of group 0 reported them.")
 		return
@@ -74,7 +75,7 @@ func printRegistrySummary(w io.Writer, summary *admin.RegistrySummary) {
 	}
 }
 
-func printStatus(w io.Writer, status *admin.Status) {
+func printStatus(w io.Writer, status *meshclient.Status) {
 	fmt.Fprintln(w, "GROUP\tNODES\tHEALTH\tREADY\tLEAST FREE DISK\tFURTHER FAILURES TOLERATED")
 	for _, group := range status.Groups {
 		freeDisk := "unknown"
@@ -91,7 +92,7 @@ func printStatus(w io.Writer, status *admin.Status) {
 				fmt.Fprintf(w, "%s at %s does not count: %s\n", node.ID, node.Endpoint, node.Error)
 			} else if node.Error != "" {
 				fmt.Fprintf(w, "%s at %s does not answer: %s\n", node.ID, node.Endpoint, node.Error)
-			} else if node.NeedsResume && group.NeedsResume && group.Health == admin.Unavailable {
+			} else if node.NeedsResume && group.NeedsResume && group.Health == meshclient.Unavailable {
 				fmt.Fprintf(w, "%s at %s waits for `qcmesh resume` or `qcmesh restore`\n", node.ID, node.Endpoint)
 			} else if !node.Ready {
 				fmt.Fprintf(w, "%s at %s waits for %s\n", node.ID, node.Endpoint, node.WaitingFor)
@@ -128,7 +129,7 @@ func printStatus(w io.Writer, status *admin.Status) {
 }
 
 // formatOwners returns the range of a group's IDs, and its added owner.
-func formatOwners(nodes []admin.NodeStatus) string {
+func formatOwners(nodes []meshclient.NodeStatus) string {
 	last := nodes[len(nodes)-1].ID
 	if id, _ := topology.ParseNodeID(last); id.IsAdded() {
 		return formatOwners(nodes[:len(nodes)-1]) + ", " + last

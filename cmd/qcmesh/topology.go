@@ -11,6 +11,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/membership"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 )
 
@@ -18,7 +19,7 @@ func newTopologyCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "topology", Short: "Show the groups and their nodes, or change them", Args: cobra.NoArgs}
 	command.AddCommand(newAddCommand(global), newActivateCommand(global), newGrowCommand(global), newReplaceCommand(global), newDrainCommand(global), newRetireCommand(global))
 	return global.bindRegistryAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
-		result, err := mesh.DescribeTopology(ctx)
+		result, err := membership.New(mesh).DescribeTopology(ctx)
 		if err != nil {
 			return err
 		}
@@ -26,7 +27,7 @@ func newTopologyCommand(global *globalOptions) *cobra.Command {
 		return global.printResult(result, func(w io.Writer) {
 			fmt.Fprintf(w, "Mesh %q, address book version %d\n", result.Mesh, result.AddressBookVersion)
 			for _, group := range result.Groups {
-				if group.State == admin.GroupUnknown {
+				if group.State == membership.GroupUnknown {
 					fmt.Fprintf(w, "Group %d: state and committee epochs unknown\n", group.ID)
 				} else {
 					fmt.Fprintf(w, "Group %d: %s, %d committee epochs, %d of them open, %d not pruned\n",
@@ -38,13 +39,13 @@ func newTopologyCommand(global *globalOptions) *cobra.Command {
 	})
 }
 
-func printNodes(w io.Writer, nodes []admin.Node) {
+func printNodes(w io.Writer, nodes []membership.Node) {
 	for _, node := range nodes {
 		fmt.Fprintln(w, " ", strings.TrimSpace(node.ID+"\t"+node.API+"\t"+node.Site))
 	}
 }
 
-func (g *globalOptions) printTopologyChange(change *admin.TopologyChange, nextStep string) error {
+func (g *globalOptions) printTopologyChange(change *membership.TopologyChange, nextStep string) error {
 	printWarnings(change.Warnings)
 	return g.printResult(change, func(w io.Writer) {
 		fmt.Fprintf(w, "Wrote these directories under %s/nodes:\n", g.directory)
@@ -59,7 +60,7 @@ func newAddCommand(global *globalOptions) *cobra.Command {
 	nodeCount := command.Flags().Int("nodes", 0, "number of new nodes, a multiple of the replica count")
 	readHosts := addHostsFlag(command)
 	requireFlags(command, "nodes")
-	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
+	return global.bindAdmin(command, func(ctx context.Context, mesh *membership.Manager, _ []string) error {
 		hosts, err := readHosts()
 		if err != nil {
 			return err
@@ -87,7 +88,7 @@ func newGrowCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "grow", Short: "Extend every group from five owners to six, or continue to", Args: cobra.NoArgs}
 	addAdoptFlag(command)
 	readHosts := addHostsFlag(command)
-	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
+	return global.bindAdmin(command, func(ctx context.Context, mesh *membership.Manager, _ []string) error {
 		hosts, err := readHosts()
 		if err != nil {
 			return err
@@ -108,7 +109,7 @@ func newGrowCommand(global *globalOptions) *cobra.Command {
 func newActivateCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "activate", Short: "Let new committee epochs use the added groups, once their nodes are ready", Args: cobra.NoArgs}
 	addQuorumFlag(command)
-	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
+	return global.bindAdmin(command, func(ctx context.Context, mesh *membership.Manager, _ []string) error {
 		groups, err := mesh.ActivateGroups(ctx)
 		if err != nil {
 			return err
@@ -140,7 +141,7 @@ func newReplaceCommand(global *globalOptions) *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("from-host", "from-site")
 	command.MarkFlagsMutuallyExclusive("hosts", "host")
 	command.MarkFlagsMutuallyExclusive("hosts", "site")
-	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) (err error) {
+	return global.bindAdmin(command, func(ctx context.Context, mesh *membership.Manager, arguments []string) (err error) {
 		hosts := []meshdirectory.Host{host}
 		if flags.Changed("hosts") {
 			if domain.Site == "" {
@@ -175,7 +176,7 @@ func newReplaceCommand(global *globalOptions) *cobra.Command {
 func newDrainCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "drain GROUP...", Short: "Permanently stop placing new committee epochs on groups", Args: cobra.MinimumNArgs(1)}
 	confirm := addConfirmationFlag(command, "continue even if most of the active groups are drained")
-	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
+	return global.bindAdmin(command, func(ctx context.Context, mesh *membership.Manager, arguments []string) error {
 		groups, err := parseEach(arguments, parseGroupID)
 		if err != nil {
 			return err
@@ -192,7 +193,7 @@ func newDrainCommand(global *globalOptions) *cobra.Command {
 func newRetireCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "retire GROUP...", Short: "Permanently remove drained groups whose epochs are all pruned", Args: cobra.MinimumNArgs(1)}
 	addQuorumFlag(command)
-	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
+	return global.bindAdmin(command, func(ctx context.Context, mesh *membership.Manager, arguments []string) error {
 		groups, err := parseEach(arguments, parseGroupID)
 		if err != nil {
 			return err

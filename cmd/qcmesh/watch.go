@@ -15,7 +15,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/base/outputfile"
 	"github.com/wilhaven/qcmesh/internal/base/textfile"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -85,7 +85,7 @@ func newEvidenceWatchCommand(global *globalOptions) *cobra.Command {
 		}
 		journal := startJournalFollower(command.Context(), global.directory, *options)
 		defer journal.close()
-		err = admin.WatchEvidence(command.Context(), global.directory, *options, resumeToken, func(page *qcmeshv1.ListEvidenceResponse) error {
+		err = meshclient.WatchEvidence(command.Context(), global.directory, *options, resumeToken, func(page *qcmeshv1.ListEvidenceResponse) error {
 			if page.GetRestarted() {
 				printProgress("warning: a restore has changed the earlier proofs, so all proofs follow again")
 			}

@@ -13,7 +13,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -39,7 +39,7 @@ func checkRollbackOfAllMachines(t *testing.T, replicas int) {
 	mesh.Resume()
 	waitForReason(t, conn, meshtest.SignFirst(committee, 1), qcmeshv1.Reason_REASON_QUORUM_MET)
 	copyMachines(machines, images)
-	mesh.WaitForStatus(func(node admin.NodeStatus) bool { return node.NeedsResume }, owners...)
+	mesh.WaitForStatus(func(node meshclient.NodeStatus) bool { return node.NeedsResume }, owners...)
 
 	conflict := meshtest.SignConflict(committee, 1)
 	response, err := callVerify(t, conn, conflict)

@@ -11,8 +11,10 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/keys"
+	"github.com/wilhaven/qcmesh/internal/operations/membership"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/restore"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -121,7 +123,7 @@ func TestLostKeyIsReplacedWhileTheMeshWaitsForARestore(t *testing.T) {
 	meshtest.RequireNoError(t, mesh.Start(nodes...))
 	observer := mesh.OpenAdmin()
 	meshtest.WaitUntil(t, func() error {
-		_, err := observer.Restore(t.Context(), admin.RestoreOptions{AllGroups: true, DryRun: true})
+		_, err := restore.New(membership.New(observer)).Restore(t.Context(), restore.RestoreOptions{AllGroups: true, DryRun: true})
 		return err
 	})
 	meshtest.RequireNoError(t, os.Remove(getAdminPath(mesh, "authority-key.pem")))
@@ -137,7 +139,7 @@ func TestRotationOverridesTheAddressBookOfAStolenKey(t *testing.T) {
 	recoveryPath := enrollRecoveryKey(t, mesh)
 	meshtest.RunCommand(t, exitSuccess, "--directory", copyAdminDirectory(t, mesh), "topology", "add", "--nodes", "5")
 	mesh.RunCommand(exitError, "authority", "rotate", "--recovery-key", recoveryPath).RequireText("--discard-address-book")
-	var result admin.Authority
+	var result keys.Authority
 	mesh.RunCommand(exitSuccess, "authority", "rotate", "--recovery-key", recoveryPath, "--discard-address-book", "--json").DecodeJSON(&result)
 	meshtest.RequireEqual(t, "warnings", result.Warnings, nil)
 	response, err := mesh.OpenAdmin().FetchTopology(t.Context())

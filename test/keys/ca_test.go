@@ -15,7 +15,7 @@ import (
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/keys"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
@@ -170,7 +170,7 @@ func TestExternalCATakesOverUnderLoad(t *testing.T) {
 	readCA := func(name string) string { return string(readFile(t, filepath.Join(company.directory, name+".pem"))) }
 	mesh.RunCommand(exitError, "ca", "add", "--certificate", meshtest.WriteFile(t, "all.pem", readCA("issuing")+readCA("other"))).RequireText("not one chain")
 	mesh.RunCommand(exitSuccess, "ca", "add", "--certificate", meshtest.WriteFile(t, "chain.pem", readCA("root")+readCA("issuing")))
-	var result struct{ Requests []admin.SigningRequest }
+	var result struct{ Requests []keys.SigningRequest }
 	mesh.RunCommand(exitSuccess, "identity", "request", "--extra-host", balancerHost, "--json").DecodeJSON(&result)
 	meshtest.RequireEqual(t, "request count", len(result.Requests), 7)
 

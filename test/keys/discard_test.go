@@ -5,7 +5,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/membership"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
@@ -72,7 +72,7 @@ func TestDiscardedBookKeepsAGroupWithEpochs(t *testing.T) {
 	mesh.RegisterCommittee("eur")
 	old.rotateAuthority(exitError, "--adopt", secondGroup).RequireText("groups [1] stay", "--yes")
 	old.rotateAuthority(exitSuccess, "--yes", "--adopt", secondGroup)
-	var result admin.Topology
+	var result membership.Topology
 	meshtest.RunCommand(t, exitSuccess, "--directory", old.directory, "topology", "--json").DecodeJSON(&result)
-	require.Equal(t, "state of group 1", result.Groups[1].State, admin.GroupActive)
+	require.Equal(t, "state of group 1", result.Groups[1].State, membership.GroupActive)
 }

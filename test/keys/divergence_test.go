@@ -9,7 +9,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
@@ -102,7 +102,7 @@ func TestRestoreFollowsAnInterruptedEnrollment(t *testing.T) {
 			require.NoError(t, mesh.Start(nodes...))
 			observer := mesh.OpenAdmin()
 			meshtest.WaitUntil(t, func() error {
-				if owners := observer.FetchStatus(t.Context()).Groups[0].Nodes; slices.ContainsFunc(owners, func(node admin.NodeStatus) bool { return !strings.Contains(node.WaitingFor, "qcmesh restore") }) {
+				if owners := observer.FetchStatus(t.Context()).Groups[0].Nodes; slices.ContainsFunc(owners, func(node meshclient.NodeStatus) bool { return !strings.Contains(node.WaitingFor, "qcmesh restore") }) {
 					return fmt.Errorf("not all of %+v need a restore", owners)
 				}
 				return nil

@@ -12,6 +12,8 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/keys"
+	"github.com/wilhaven/qcmesh/internal/operations/membership"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
@@ -164,7 +166,7 @@ func TestRotationKeepsARevocationFromWhileItsQuestionWasOpen(t *testing.T) {
 	require.NoError(t, err)
 	defer operator.Close()
 	operator.Timeout = meshtest.Timeout
-	_, err = operator.RotateAuthority(t.Context(), admin.RotationOptions{RecoveryKeyPath: old.recoveryPath, DiscardNewerAddressBook: true, Confirm: func(context.Context, string) error {
+	_, err = keys.New(membership.New(operator)).RotateAuthority(t.Context(), keys.RotationOptions{RecoveryKeyPath: old.recoveryPath, DiscardNewerAddressBook: true, Confirm: func(context.Context, string) error {
 		mesh.RunCommand(exitSuccess, "identity", "revoke", "node-3", "--force")
 		return nil
 	}})

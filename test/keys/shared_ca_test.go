@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/client"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/keys"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
@@ -29,7 +29,7 @@ func (c companyCA) startMesh(chainName string) *meshtest.Mesh {
 
 func (c companyCA) takeOverMesh(mesh *meshtest.Mesh, chainName string) {
 	mesh.RunCommand(exitSuccess, "ca", "add", "--certificate", c.getPath(chainName))
-	var result struct{ Requests []admin.SigningRequest }
+	var result struct{ Requests []keys.SigningRequest }
 	mesh.RunCommand(exitSuccess, "identity", "request", "--json").DecodeJSON(&result)
 	for _, request := range result.Requests {
 		directory := filepath.Dir(request.Path)

@@ -8,8 +8,8 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
@@ -22,9 +22,9 @@ func startWithTwoValues(t *testing.T, start func(testing.TB, int) *meshtest.Mesh
 	t.Helper()
 	mesh := start(t, 6)
 	committee := mesh.RegisterCommittee("eur")
-	var status *admin.Status
+	var status *meshclient.Status
 	meshtest.WaitUntil(t, func() error {
-		if status = mesh.OpenAdmin().FetchStatus(meshtest.NewContext(t)); status.Registry != admin.Consistent {
+		if status = mesh.OpenAdmin().FetchStatus(meshtest.NewContext(t)); status.Registry != meshclient.Consistent {
 			return fmt.Errorf("the registry is %s", status.Registry)
 		}
 		return nil
@@ -52,7 +52,7 @@ func TestPlainRestoreEndsTheWaitBetweenTwoValuesOfOneBallot(t *testing.T) {
 	mesh, committee := startWithTwoValues(t, meshtest.StartMesh)
 	mesh.RemoveAnchor(3)
 	mesh.StartNodes(3)
-	mesh.WaitForStatus(func(node admin.NodeStatus) bool { return node.Ready && node.NeedsRestore }, 1, 2, 3, 4, 5)
+	mesh.WaitForStatus(func(node meshclient.NodeStatus) bool { return node.Ready && node.NeedsRestore }, 1, 2, 3, 4, 5)
 	mesh.RunCommand(1, "status").RequireText("two values for one registry entry", "`qcmesh restore`")
 
 	mesh.RunCommand(0, "restore", "--yes")
@@ -65,7 +65,7 @@ func TestResumeEndsTheWaitBetweenTwoValuesOfOneBallot(t *testing.T) {
 	t.Parallel()
 	mesh, committee := startWithTwoValues(t, meshtest.StartUndeclaredMesh)
 	meshtest.RequireNoError(t, mesh.Start(3))
-	mesh.WaitForStatus(func(node admin.NodeStatus) bool { return node.NeedsResume }, 3)
+	mesh.WaitForStatus(func(node meshclient.NodeStatus) bool { return node.NeedsResume }, 3)
 	mesh.RunCommand(0, "status").RequireText("two values for one registry entry", "Group 0 waits for an operator")
 
 	mesh.RunCommand(0, "resume", "--yes").RequireText("node-3")

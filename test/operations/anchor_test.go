@@ -12,7 +12,7 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
@@ -180,7 +180,7 @@ func TestRollingDeclarationNeedsNoStatement(t *testing.T) {
 	mesh.KillNodes(owners...)
 	mesh.StartNodes(owners...)
 	requireFullService(mesh, committee, 1)
-	var status admin.Status
+	var status meshclient.Status
 	mesh.RunCommand(exitSuccess, "status", "--json").DecodeJSON(&status)
 	if len(status.Notes) != 1 || !strings.Contains(status.Notes[0], "groups of 5 tolerate no silent rollback") {
 		t.Fatalf("notes are %q, expected only the one about groups of five", status.Notes)

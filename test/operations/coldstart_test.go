@@ -12,8 +12,9 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
+	"github.com/wilhaven/qcmesh/internal/operations/restore"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
@@ -63,8 +64,8 @@ func requireFullService(mesh *meshtest.Mesh, committee *demo.Committee, round ui
 	mesh.RequireConflictRefused(committee, round)
 }
 
-func needsResume(node admin.NodeStatus) bool  { return node.NeedsResume }
-func needsRestore(node admin.NodeStatus) bool { return node.NeedsRestore }
+func needsResume(node meshclient.NodeStatus) bool  { return node.NeedsResume }
+func needsRestore(node meshclient.NodeStatus) bool { return node.NeedsRestore }
 
 func requireHold(t *testing.T, mesh *meshtest.Mesh, signed *certificate.Certificate) meshtest.Output {
 	t.Helper()
@@ -136,7 +137,7 @@ func TestWaitingGroupSaysWhatToRun(t *testing.T) {
 	mesh.RunCommand(exitNegative, "status").RequireText(append(advice, "Group 1 waits for an operator")...)
 	requireHold(t, mesh, meshtest.SignFirst(committee, round)).RequireText(advice...)
 	waitForMetric(t, mesh, 6, "qcmesh_needs_resume 1")
-	var status admin.Status
+	var status meshclient.Status
 	mesh.RunCommand(exitNegative, "status", "--json").DecodeJSON(&status)
 	if group := status.Groups[1]; !group.NeedsResume || group.NeedsRestore || !strings.Contains(group.Advice, "qcmesh restore --group 1") || len(status.Notes) != 1 {
 		t.Fatalf("status is %+v, expected a group that needs a statement, and one note", status)
@@ -146,7 +147,7 @@ func TestWaitingGroupSaysWhatToRun(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "resume", "--yes", "--group", "1").RequireText("Resumed groups [1]")
 	mesh.RequireReason(meshtest.SignFirst(committee, round), certificate.ReasonQuorumMet)
 	mesh.WaitForStatus(needsResume, mesh.ListOwners(0)...)
-	var result admin.Resumption
+	var result restore.Resumption
 	mesh.RunCommand(exitSuccess, "resume", "--yes", "--json").DecodeJSON(&result)
 	meshtest.RequireEqual(t, "resumed groups", result.Groups, []topology.GroupID{0})
 	mesh.RunCommand(exitSuccess, "status")

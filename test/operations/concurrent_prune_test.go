@@ -5,7 +5,8 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
+	"github.com/wilhaven/qcmesh/internal/operations/retention"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -15,7 +16,7 @@ func TestExportReportsAnEpochPrunedDuringTheReview(t *testing.T) {
 	committee := mesh.RegisterCommittee("eur")
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
 	mesh.RequireReason(meshtest.SignFirst(registerNextEpoch(mesh, committee), 1), certificate.ReasonQuorumMet)
-	result, err := mesh.OpenAdmin().PruneSupersededEpochs(t.Context(), admin.RetentionOptions{ExportDirectory: t.TempDir(), Review: func([]admin.SupersededEpoch) error {
+	result, err := retention.New(mesh.OpenAdmin()).PruneSupersededEpochs(t.Context(), retention.RetentionOptions{ExportDirectory: t.TempDir(), Review: func([]retention.SupersededEpoch) error {
 		ranges := []registry.Range{{Committee: "eur", Epoch: 1, ThroughRound: registry.AllRounds}}
 		mesh.ApplyUpdate(&registry.Update{Seals: ranges, Prunes: ranges})
 		return nil
@@ -24,5 +25,5 @@ func TestExportReportsAnEpochPrunedDuringTheReview(t *testing.T) {
 	if result.Export == nil {
 		t.Fatalf("the result %+v has no export", result)
 	}
-	meshtest.RequireEqual(t, "incomplete epochs", result.Export.IncompleteEpochs, []admin.EpochName{{Committee: "eur", Epoch: 1}})
+	meshtest.RequireEqual(t, "incomplete epochs", result.Export.IncompleteEpochs, []meshclient.EpochName{{Committee: "eur", Epoch: 1}})
 }

@@ -8,9 +8,9 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/reports"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -42,10 +42,10 @@ func TestCommandsDescribeAMeshWithoutGroup0(t *testing.T) {
 	mesh.RequireConflictRefused(eur, decidedRound)
 	otherRound := meshtest.SignFirst(eur, decidedRound+1)
 	reader := mesh.OpenAdmin()
-	for view := new(admin.KeyView); view.Record == nil; {
+	for view := new(reports.KeyView); view.Record == nil; {
 		var err error
 		otherRound = meshtest.SignFirst(eur, otherRound.Round+1)
-		view, err = reader.FetchKeyView(meshtest.NewContext(t), otherRound.Key)
+		view, err = reports.New(reader).FetchKeyView(meshtest.NewContext(t), otherRound.Key)
 		meshtest.RequireNoError(t, err)
 	}
 	waitForExplanation(t, mesh, otherRound, certificate.ReasonEvidencePending, "only with "+eur.GetMemberID(4), "Group 0 has 0 ready owners")

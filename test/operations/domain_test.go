@@ -5,7 +5,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/membership"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
@@ -44,7 +44,7 @@ func TestOneCommandChecksOrReplacesAHostOrASite(t *testing.T) {
 	mesh.KillNodes(siteNodes...)
 	tooMany := meshtest.WriteFile(t, "hosts.txt", "127.0.0.8 east\n127.0.0.9 east\n127.0.0.10 east\n")
 	mesh.RunCommand(exitError, "topology", "replace", "--from-site", "south", "--hosts", tooMany).RequireText("expected at most 2")
-	var change admin.TopologyChange
+	var change membership.TopologyChange
 	mesh.RunCommand(exitSuccess, "topology", "replace", "--from-site", "south", "--json",
 		"--hosts", meshtest.WriteFile(t, "hosts.txt", "127.0.0.8 east\n127.0.0.9 east\n")).DecodeJSON(&change)
 	meshtest.RequireEqual(t, "warnings", len(change.Warnings), 0)

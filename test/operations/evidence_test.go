@@ -9,9 +9,9 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/reports"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -89,7 +89,7 @@ func TestEvidenceExposure(t *testing.T) {
 
 	arguments := []string{"evidence", "exposure", "--signer", committee.GetMemberID(0)}
 	mesh.KillNodes(5, 6)
-	var exposure admin.Exposure
+	var exposure reports.Exposure
 	mesh.RunCommand(exitSuccess, append(arguments, "--json")...).DecodeJSON(&exposure)
 	weights := map[uint64]int{}
 	for _, release := range exposure.Releases {

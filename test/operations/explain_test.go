@@ -10,9 +10,9 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/operations/explain"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
@@ -71,7 +71,7 @@ func TestExplainPredictsEachVerdict(t *testing.T) {
 		"revoked: The authority has revoked it.", "Do not pay", "record --committee eur --epoch 1 --round 1", "signer show "+eur.GetMemberID(0))
 
 	mesh.RequireConflictRefused(eur, 1)
-	mesh.WaitForStatus(func(node admin.NodeStatus) bool { return node.StoredEvidenceCount == 3 }, mesh.ListOwners(0)...)
+	mesh.WaitForStatus(func(node meshclient.NodeStatus) bool { return node.StoredEvidenceCount == 3 }, mesh.ListOwners(0)...)
 	requirePrediction(t, mesh, meshtest.SignFirst(eur, 3), certificate.ReasonBelowThreshold, "quarantined: It signed two digests for committee eur, epoch 1, round 1")
 
 	mesh.ApplyUpdate(&registry.Update{Seals: []registry.Range{{Committee: "eur", Epoch: 1, ThroughRound: 9}}})

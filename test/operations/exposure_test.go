@@ -11,9 +11,10 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/reports"
+	"github.com/wilhaven/qcmesh/internal/operations/restore"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -28,9 +29,9 @@ func TestExposureOfSeveralSigners(t *testing.T) {
 	mesh.RequireReason(meshtest.SignFirst(other, 3), certificate.ReasonQuorumMet)
 	quarantineWithoutConflictMark(t, mesh, committee, lastRound)
 
-	requireWeights := func(expected map[uint64]int, flags ...string) admin.Exposure {
+	requireWeights := func(expected map[uint64]int, flags ...string) reports.Exposure {
 		t.Helper()
-		var exposure admin.Exposure
+		var exposure reports.Exposure
 		mesh.RunCommand(exitSuccess, append([]string{"evidence", "exposure", "--json"}, flags...)...).DecodeJSON(&exposure)
 		weights := map[uint64]int{}
 		for _, release := range exposure.Releases {
@@ -78,7 +79,7 @@ func TestExposureCoversMembersThatALaterParentMadeRelated(t *testing.T) {
 	mesh.RequireReason(registerNextEpoch(mesh, committee).SignRelease(4, "related from the start", 0, demo.MemberCount), certificate.ReasonQuorumMet)
 
 	listRows := func(flags ...string) (rows []string) {
-		var exposure admin.Exposure
+		var exposure reports.Exposure
 		mesh.RunCommand(exitSuccess, append([]string{"evidence", "exposure", "--json", "--all"}, flags...)...).DecodeJSON(&exposure)
 		for _, release := range exposure.Releases {
 			rows = append(rows, fmt.Sprint(release.Round, release.RemainingWeight, release.Signers))
@@ -99,7 +100,7 @@ func TestExposureIsIncompleteAfterARollback(t *testing.T) {
 	lost := newLostEpoch(t)
 	lost.mesh.RunCommand(exitSuccess, "evidence", "exposure", "--all") // completes the journal
 	lost.rollBack(wholeMachine)
-	var exposure admin.Exposure
+	var exposure reports.Exposure
 	lost.mesh.RunCommand(exitHold, "evidence", "exposure", "--all", "--json").DecodeJSON(&exposure)
 	meshtest.RequireEqual(t, "incomplete and rolledBack", []bool{exposure.Incomplete, exposure.RolledBack}, []bool{true, true})
 }
@@ -109,7 +110,7 @@ func TestAuditorsExposureIsIncompleteAfterARollbackPastItsLastRun(t *testing.T) 
 	lost, directory := newLostEpoch(t), t.TempDir()
 	lost.mesh.RunCommand(exitSuccess, "identity", "issue", "auditor/risk", "--output", filepath.Join(directory, "client"))
 	isRolledBack := func(expectedStatus int) bool {
-		var exposure admin.Exposure
+		var exposure reports.Exposure
 		meshtest.RunCommand(t, expectedStatus, "--directory", directory, "evidence", "exposure", "--all", "--json").DecodeJSON(&exposure)
 		return exposure.RolledBack
 	}
@@ -153,7 +154,7 @@ func TestExposureIsIncompleteAfterARestoreThatMayLackEpochs(t *testing.T) {
 	t.Parallel()
 	lost := newLostEpoch(t)
 	lost.rollBack(wholeMachine)
-	var result admin.RestoreResult
+	var result restore.RestoreResult
 	lost.mesh.RunCommand(exitSuccess, "restore", "--all", "--json").DecodeJSON(&result)
 	lost.committee.Epoch = result.UnusedEpoch
 	lost.mesh.ApplyUpdate(lost.committee.BuildUpdate())

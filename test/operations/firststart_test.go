@@ -9,8 +9,8 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
@@ -87,7 +87,7 @@ func TestNoCommandVouchesForAReinstalledGroup(t *testing.T) {
 				meshtest.RequireNoError(t, meshdirectory.ReplaceDirectory(config.GetNodeDirectory(mesh.Directory, id), config.GetNodeDirectory(initial, id)))
 			}
 			meshtest.RequireNoError(t, mesh.Start(reinstalled...))
-			isNew := func(node admin.NodeStatus) bool { return node.DiskTrust == "new" }
+			isNew := func(node meshclient.NodeStatus) bool { return node.DiskTrust == "new" }
 			mesh.WaitForStatus(isNew, reinstalled...)
 			mesh.RunCommand(exitError, "registry", "apply", "--timeout", "3s", writeCommitteeFile(t, committee))
 			mesh.RunCommand(exitError, "resume", "--yes", "--timeout", "3s")

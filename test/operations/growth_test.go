@@ -12,7 +12,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
@@ -23,7 +23,7 @@ import (
 const addedOwner topology.NodeID = 5_000_000
 
 func readNotes(mesh *meshtest.Mesh) string {
-	var status admin.Status
+	var status meshclient.Status
 	mesh.RunCommand(exitSuccess, "status", "--json").DecodeJSON(&status)
 	return fmt.Sprint(status.Notes)
 }

@@ -12,9 +12,9 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/reports"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -111,7 +111,7 @@ func TestCommandsStartFromASnapshotAndCompleteTheJournal(t *testing.T) {
 	meshtest.RequireEqual(t, "epoch count", state.EpochCount(), agedEpochCount+1)
 	meshtest.RequireEqual(t, "journal", listUpdateHashes(), expected)
 
-	var list admin.CommitteeList
+	var list reports.CommitteeList
 	mesh.RunCommand(exitSuccess, "committee", "--json").DecodeJSON(&list)
 	meshtest.RequireEqual(t, "listed and omitted epochs", len(list.Committees)+list.OmittedEpochCount, agedEpochCount+1)
 	meshtest.RequireEqual(t, "first committee", list.Committees[0].Committee, "eur")

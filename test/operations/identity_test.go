@@ -8,7 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/wilhaven/qcmesh/client"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/keys"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -48,7 +48,7 @@ func TestIdentityRevokeRejectsOpenConnectionsOnEveryNode(t *testing.T) {
 func TestIdentityRenewTakesEffectWithoutARestart(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
-	var result struct{ Identities []admin.IssuedIdentity }
+	var result struct{ Identities []keys.IssuedIdentity }
 	mesh.RunCommand(exitSuccess, "identity", "renew", "--validity", "20000h", "--json").DecodeJSON(&result)
 	meshtest.RequireEqual(t, "renewed identity count", len(result.Identities), 7)
 

@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/restore"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -89,7 +89,7 @@ func TestRollbackOfUndeclaredMachinesKeepsOnlyExportedProofs(t *testing.T) {
 	rollBack()
 	meshtest.RequireNoError(t, mesh.Start(owners...))
 	waitForRecoveryState(t, mesh, "qcmesh restore", owners...)
-	var plan admin.RestoreResult
+	var plan restore.RestoreResult
 	mesh.RunCommand(exitSuccess, "restore", "--all", "--dry-run", "--json").DecodeJSON(&plan)
 	meshtest.RequireEqual(t, "count of proofs without the export", plan.ImportedProofCount, 0)
 	mesh.RunCommand(exitSuccess, "restore", "--all", "--evidence", exportPath).RequireText("quarantine 3 signers")

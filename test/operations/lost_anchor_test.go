@@ -8,7 +8,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -23,7 +23,7 @@ func TestNodeThatLosesItsJournalWhileRunningAcknowledgesNothingUntilItHasRecover
 	anchorDirectory := mesh.GetAnchorDirectory(2)
 	meshtest.RequireNoError(t, os.Rename(anchorDirectory, anchorDirectory+".moved"))
 	mesh.RunCommand(exitHold, "verify", "--timeout", "1s", writeCertificate(t, meshtest.SignFirst(committee, 2)))
-	mesh.WaitForStatus(func(status admin.NodeStatus) bool { return status.KnownStale }, 2)
+	mesh.WaitForStatus(func(status meshclient.NodeStatus) bool { return status.KnownStale }, 2)
 	log, err := os.ReadFile(mesh.GetProcess(2).LogPath)
 	if err == nil && !strings.Contains(string(log), "was deleted, moved or replaced") {
 		err = errors.New("the log of node-2 does not name the cause")

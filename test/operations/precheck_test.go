@@ -13,9 +13,9 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/reports"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector"
 	"github.com/wilhaven/qcmesh/internal/rpc/router"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
@@ -139,7 +139,7 @@ func TestForgedRecordIsInNoReportAndTakesNoKey(t *testing.T) {
 	}
 
 	meshtest.RequireEqual(t, "accepted rounds", listAcceptedRounds(t, p.Directory, exitSuccess, sinceEver), expected)
-	var exposure admin.Exposure
+	var exposure reports.Exposure
 	p.RunCommand(exitSuccess, "evidence", "exposure", "--json", "--signer", p.committee.GetMemberID(5)).DecodeJSON(&exposure)
 	meshtest.RequireEqual(t, "exposed releases", len(exposure.Releases), len(expected))
 	registerNextEpoch(p.Mesh, p.committee)

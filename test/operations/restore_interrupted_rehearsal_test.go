@@ -10,13 +10,14 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/membership"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/restore"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
 // interruptRestore cancels a restore at the step whose progress message begins with prefix.
-func interruptRestore(t *testing.T, mesh *meshtest.Mesh, prefix string, options admin.RestoreOptions) {
+func interruptRestore(t *testing.T, mesh *meshtest.Mesh, prefix string, options restore.RestoreOptions) {
 	t.Helper()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -26,7 +27,7 @@ func interruptRestore(t *testing.T, mesh *meshtest.Mesh, prefix string, options 
 			cancel()
 		}
 	}
-	if _, err := operator.Restore(ctx, options); !errors.Is(err, context.Canceled) {
+	if _, err := restore.New(membership.New(operator)).Restore(ctx, options); !errors.Is(err, context.Canceled) {
 		t.Fatalf("the interrupted restore returned %v, expected %v", err, context.Canceled)
 	}
 }
@@ -41,7 +42,7 @@ func TestDiskOfAnInterruptedRehearsalStopsNoOtherNode(t *testing.T) {
 			mesh.StopNodes(nodes...)
 			endRehearsal := backUpDirectories(t, append(listMachineDirectories(mesh, nodes...), meshdirectory.GetAdminDirectory(mesh.Directory))...)
 			mesh.StartNodes(nodes...)
-			interruptRestore(t, mesh, "Replaying", admin.RestoreOptions{AllGroups: true})
+			interruptRestore(t, mesh, "Replaying", restore.RestoreOptions{AllGroups: true})
 			mesh.StopNodes(nodes...)
 			installRehearsedDisk := backUpDirectories(t, config.GetDataDirectory(mesh.Directory, rehearsed))
 			endRehearsal()

@@ -5,7 +5,8 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/membership"
+	"github.com/wilhaven/qcmesh/internal/operations/restore"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -54,7 +55,7 @@ func TestRestoreContinuesAfterOwnersRestartWithEmptyStores(t *testing.T) {
 			meshtest.RequireNoError(t, mesh.Start(restarted...))
 		}
 	}
-	_, err := operator.Restore(t.Context(), admin.RestoreOptions{})
+	_, err := restore.New(membership.New(operator)).Restore(t.Context(), restore.RestoreOptions{})
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "restart count", restartCount, 1)
 	requireSealedUntilNextEpoch(t, mesh, committee, 1, 0)

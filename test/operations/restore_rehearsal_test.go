@@ -11,9 +11,10 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/membership"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/restore"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -56,7 +57,7 @@ func TestRestoreContinuesNoRehearsalsLog(t *testing.T) {
 	mesh.RunCommand(exitError, "restore", "--confirm-log", "node-1").RequireText("[node-0]", "rehearsal")
 	mesh.RunCommand(exitSuccess, "restore", "--dry-run", "--confirm-log", "node-0").RequireText(rehearsed.Name)
 	errDeclined := errors.New("declined")
-	_, err := mesh.OpenAdmin().Restore(t.Context(), admin.RestoreOptions{ConfirmedLogs: []topology.NodeID{0}, Review: func(*admin.RestoreResult) error { return errDeclined }})
+	_, err := restore.New(membership.New(mesh.OpenAdmin())).Restore(t.Context(), restore.RestoreOptions{ConfirmedLogs: []topology.NodeID{0}, Review: func(*restore.RestoreResult) error { return errDeclined }})
 	meshtest.RequireEqual(t, "the restore was declined", errors.Is(err, errDeclined), true)
 	mesh.KillNodes(0)
 	removeDataDirectories(t, mesh, 0)
@@ -87,7 +88,7 @@ func TestRestoreReplaysNoRehearsalsReceivedUpdates(t *testing.T) {
 		mesh.RunCommand(exitError, "restore", "--confirm-log", "node-1").RequireText("received-updates/ of [node-0]")
 		mesh.RunCommand(exitSuccess, "restore", "--dry-run", "--confirm-log", "node-0").RequireText(rehearsed.Name)
 		errDeclined := errors.New("declined")
-		_, err := mesh.OpenAdmin().Restore(t.Context(), admin.RestoreOptions{ConfirmedLogs: []topology.NodeID{0}, Review: func(*admin.RestoreResult) error { return errDeclined }})
+		_, err := restore.New(membership.New(mesh.OpenAdmin())).Restore(t.Context(), restore.RestoreOptions{ConfirmedLogs: []topology.NodeID{0}, Review: func(*restore.RestoreResult) error { return errDeclined }})
 		meshtest.RequireEqual(t, "the restore was declined", errors.Is(err, errDeclined), true)
 		restartWithout(directory)
 	}
@@ -368,7 +369,7 @@ func TestRerunOfARestoreNeedsNoConfirmationForItsOwnReplay(t *testing.T) {
 	committee := mesh.RegisterCommittee("eur")
 	rollBack()
 	waitForAnswers(t, mesh)
-	interruptRestore(t, mesh, "Sealing", admin.RestoreOptions{AllGroups: true})
+	interruptRestore(t, mesh, "Sealing", restore.RestoreOptions{AllGroups: true})
 	mesh.StopNodes(nodes...)
 	removeReceivedMatches(t, mesh, "*", nodes[1:]...) // Only the receiver of the replay has saved it.
 	rollBack()

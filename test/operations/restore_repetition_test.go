@@ -13,8 +13,10 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/membership"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/operations/registryfile"
+	"github.com/wilhaven/qcmesh/internal/operations/restore"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
@@ -24,8 +26,8 @@ func TestRerunOfARestoreNamesANewUnusedEpoch(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
 	committee := mesh.RegisterCommittee("eur")
-	var interrupted, rerun admin.RestoreResult
-	_, err := mesh.OpenAdmin().Restore(t.Context(), admin.RestoreOptions{AllGroups: true, Report: func(result *admin.RestoreResult) error {
+	var interrupted, rerun restore.RestoreResult
+	_, err := restore.New(membership.New(mesh.OpenAdmin())).Restore(t.Context(), restore.RestoreOptions{AllGroups: true, Report: func(result *restore.RestoreResult) error {
 		interrupted = *result
 		return io.ErrClosedPipe
 	}})
@@ -42,13 +44,13 @@ func TestRerunOfARestoreReportsTheInterruptedRunsWarnings(t *testing.T) {
 	t.Parallel()
 	const warning = "an epoch was registered twice"
 	mesh := meshtest.StartMesh(t, 5)
-	_, err := mesh.OpenAdmin().Restore(t.Context(), admin.RestoreOptions{
+	_, err := restore.New(membership.New(mesh.OpenAdmin())).Restore(t.Context(), restore.RestoreOptions{
 		AllGroups: true,
-		Review: func(plan *admin.RestoreResult) error {
+		Review: func(plan *restore.RestoreResult) error {
 			plan.Warnings = append(plan.Warnings, warning)
 			return nil
 		},
-		Report: func(*admin.RestoreResult) error { return io.ErrClosedPipe },
+		Report: func(*restore.RestoreResult) error { return io.ErrClosedPipe },
 	})
 	meshtest.RequireEqual(t, "failure of the report", errors.Is(err, io.ErrClosedPipe), true)
 	mesh.RunCommand(exitSuccess, "restore").RequireText(warning)
@@ -101,7 +103,7 @@ func TestUpdateThatAnotherCopyResolvedBlocksNoRegistration(t *testing.T) {
 func TestRestoreAfterALaterRollbackRepeatsNoInterruptedRun(t *testing.T) {
 	t.Parallel()
 	mesh, nodes := meshtest.StartMesh(t, 10), meshtest.ListOwners(0, 1)
-	_, err := mesh.OpenAdmin().Restore(t.Context(), admin.RestoreOptions{Groups: []topology.GroupID{0}, Report: func(*admin.RestoreResult) error { return io.ErrClosedPipe }})
+	_, err := restore.New(membership.New(mesh.OpenAdmin())).Restore(t.Context(), restore.RestoreOptions{Groups: []topology.GroupID{0}, Report: func(*restore.RestoreResult) error { return io.ErrClosedPipe }})
 	meshtest.RequireEqual(t, "failure of the report", errors.Is(err, io.ErrClosedPipe), true)
 	rollBack := backUpForUnnoticedRollback(t, mesh, nodes...)
 	rollBack()
@@ -114,7 +116,7 @@ func TestRestoreResumesNoRunThatAnotherGroupDidNotAnswer(t *testing.T) {
 	t.Parallel()
 	mesh, stopped := meshtest.StartMesh(t, 15), meshtest.ListOwners(1)
 	mesh.KillNodes(stopped...)
-	_, err := mesh.OpenAdmin().Restore(t.Context(), admin.RestoreOptions{Groups: []topology.GroupID{2}, Report: func(*admin.RestoreResult) error { return io.ErrClosedPipe }})
+	_, err := restore.New(membership.New(mesh.OpenAdmin())).Restore(t.Context(), restore.RestoreOptions{Groups: []topology.GroupID{2}, Report: func(*restore.RestoreResult) error { return io.ErrClosedPipe }})
 	meshtest.RequireEqual(t, "failure of the report", errors.Is(err, io.ErrClosedPipe), true)
 	mesh.RunCommand(exitError, "restore").RequireText("of group 1 have restarted", "--all")
 	mesh.StartNodes(stopped...)
@@ -126,7 +128,7 @@ func TestRestoreResumesNoRunThatAMajorityWasDownFor(t *testing.T) {
 	t.Parallel()
 	mesh, stopped := meshtest.StartMesh(t, 15), meshtest.ListOwners(1)[:3]
 	mesh.KillNodes(stopped...)
-	_, err := mesh.OpenAdmin().Restore(t.Context(), admin.RestoreOptions{Groups: []topology.GroupID{2}, Report: func(*admin.RestoreResult) error { return io.ErrClosedPipe }})
+	_, err := restore.New(membership.New(mesh.OpenAdmin())).Restore(t.Context(), restore.RestoreOptions{Groups: []topology.GroupID{2}, Report: func(*restore.RestoreResult) error { return io.ErrClosedPipe }})
 	meshtest.RequireEqual(t, "failure of the report", errors.Is(err, io.ErrClosedPipe), true)
 	mesh.StartNodes(stopped...)
 	mesh.RunCommand(exitError, "restore").RequireText("of group 1 have restarted", "--all")

@@ -11,10 +11,11 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/membership"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/operations/registryfile"
+	"github.com/wilhaven/qcmesh/internal/operations/restore"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -92,7 +93,7 @@ func TestRestoreFailsIfEitherOfTwoConflictingUpdatesMayBeConfirmed(t *testing.T)
 		meshtest.RequireNoError(t, os.Remove(path))
 	}
 	// An interrupted restore leaves the rejected update in the log.
-	interruptRestore(t, mesh, "Sealing", admin.RestoreOptions{})
+	interruptRestore(t, mesh, "Sealing", restore.RestoreOptions{})
 	mesh.RunCommand(exitError, "restore").RequireText("Restored groups [0]", "may have been confirmed", ".resolved")
 	committee.Epoch++
 	nextEpochPath := meshtest.WriteFile(t, "registry.jsonl", formatRegistryFile(t, committee.BuildUpdate()))
@@ -117,14 +118,14 @@ func TestRestoreShowsItsEffectFirst(t *testing.T) {
 	committee, operator := mesh.RegisterCommittee("eur"), mesh.OpenAdmin()
 	mesh.RunCommand(exitSuccess, "restore", "--all", "--dry-run").RequireText("seal 1 epochs", "1 committees", "eur")
 	errDeclined := errors.New("declined")
-	_, err := operator.Restore(t.Context(), admin.RestoreOptions{AllGroups: true, Review: func(*admin.RestoreResult) error { return errDeclined }})
+	_, err := restore.New(membership.New(operator)).Restore(t.Context(), restore.RestoreOptions{AllGroups: true, Review: func(*restore.RestoreResult) error { return errDeclined }})
 	if !errors.Is(err, errDeclined) {
 		t.Fatalf("the restore returned %v, expected %v", err, errDeclined)
 	}
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
 
 	mesh.RegisterCommittee("usd")
-	var planned, actual admin.RestoreResult
+	var planned, actual restore.RestoreResult
 	mesh.RunCommand(exitSuccess, "restore", "--all", "--dry-run", "--json").DecodeJSON(&planned)
 	meshtest.RequireEqual(t, "sealed epoch count", planned.SealedEpochCount, 2)
 	output := mesh.RunCommand(exitSuccess, "restore", "--all", "--json")

@@ -5,7 +5,8 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
+	"github.com/wilhaven/qcmesh/internal/operations/restore"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -17,9 +18,9 @@ func TestRestoreReportsACommitteeWhoseHighestLostEpochIsPruned(t *testing.T) {
 	pruneEpoch(mesh, committee)
 	rollBack()
 	waitForAnswers(t, mesh)
-	var result admin.RestoreResult
+	var result restore.RestoreResult
 	mesh.RunCommand(exitSuccess, "restore", "--all", "--json").DecodeJSON(&result)
-	meshtest.RequireEqual(t, "sealed epochs", result.SealedEpochs, []admin.EpochName{{Committee: committee.Name, Epoch: committee.Epoch}})
+	meshtest.RequireEqual(t, "sealed epochs", result.SealedEpochs, []meshclient.EpochName{{Committee: committee.Name, Epoch: committee.Epoch}})
 	meshtest.RequireEqual(t, "sealed epoch count", result.SealedEpochCount, 1)
 }
 
@@ -31,7 +32,7 @@ func TestSecondRestoreReportsNoSecondRegistrationForAReplay(t *testing.T) {
 	for _, rollBack := range []func(){rollBackToFirst, rollBackToSecond} {
 		rollBack()
 		waitForAnswers(t, mesh)
-		var result admin.RestoreResult
+		var result restore.RestoreResult
 		mesh.RunCommand(exitSuccess, "restore", "--all", "--json").DecodeJSON(&result)
 		if warnings := strings.Join(result.Warnings, "\n"); strings.Contains(warnings, "registered both") {
 			t.Errorf("the warnings are %q, expected none about a second registration", warnings)

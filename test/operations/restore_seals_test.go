@@ -6,9 +6,10 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/model/registry"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/restore"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -24,10 +25,10 @@ func TestRestoreReplaysAPruneWhoseSealCameFromALostRestore(t *testing.T) {
 	mesh.ApplyUpdate(update)
 	rollBack()
 	waitForAnswers(t, mesh)
-	var result admin.RestoreResult
+	var result restore.RestoreResult
 	mesh.RunCommand(exitSuccess, "restore", "--all", "--json").DecodeJSON(&result)
 	meshtest.RequireEqual(t, "lost updates", result.LostUpdates, nil)
-	meshtest.RequireEqual(t, "sealed epochs", result.SealedEpochs, []admin.EpochName{{Committee: committee.Name, Epoch: committee.Epoch}})
+	meshtest.RequireEqual(t, "sealed epochs", result.SealedEpochs, []meshclient.EpochName{{Committee: committee.Name, Epoch: committee.Epoch}})
 }
 
 func TestRestoreReplaysRetentionsPruneWhoseSealCameFromALostRestore(t *testing.T) {
@@ -39,7 +40,7 @@ func TestRestoreReplaysRetentionsPruneWhoseSealCameFromALostRestore(t *testing.T
 	mesh.RunCommand(exitSuccess, "registry", "prune", "--older-than", "0")
 	rollBack()
 	waitForAnswers(t, mesh)
-	var result admin.RestoreResult
+	var result restore.RestoreResult
 	mesh.RunCommand(exitSuccess, "restore", "--all", "--json").DecodeJSON(&result)
 	meshtest.RequireEqual(t, "replayed prune count", result.ReplayedPruneCount, 1)
 }

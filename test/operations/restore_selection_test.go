@@ -9,7 +9,8 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/membership"
+	"github.com/wilhaven/qcmesh/internal/operations/restore"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -46,10 +47,10 @@ func TestRestoreServesGroupsThatOnlyWaitForResume(t *testing.T) {
 			meshtest.RequireNoError(t, mesh.Start(all...))
 			waitForRecoveryState(t, mesh, "qcmesh resume", all...)
 			if len(restored) == 1 {
-				_, err := mesh.OpenAdmin().Resume(t.Context(), []topology.GroupID{1 - restored[0]}, func(*admin.Resumption) error { return nil })
+				_, err := restore.New(membership.New(mesh.OpenAdmin())).Resume(t.Context(), []topology.GroupID{1 - restored[0]}, func(*restore.Resumption) error { return nil })
 				meshtest.RequireNoError(t, err)
 			}
-			result, err := mesh.OpenAdmin().Restore(t.Context(), admin.RestoreOptions{Groups: restored})
+			result, err := restore.New(membership.New(mesh.OpenAdmin())).Restore(t.Context(), restore.RestoreOptions{Groups: restored})
 			meshtest.RequireNoError(t, err)
 			meshtest.RequireEqual(t, "restored groups", result.Groups, restored)
 			requireSealedUntilNextEpoch(t, mesh, committee, round, restored[0])
@@ -74,7 +75,7 @@ func TestRestoreSelectsAGroupThatAsksWhileItWaits(t *testing.T) {
 			waitForAnswers(t, mesh)
 		}
 	}
-	result, err := operator.Restore(t.Context(), admin.RestoreOptions{})
+	result, err := restore.New(membership.New(operator)).Restore(t.Context(), restore.RestoreOptions{})
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "restored groups", result.Groups, []topology.GroupID{0, 1})
 	requireSealedUntilNextEpoch(t, mesh, committee, 1, 1)

@@ -13,8 +13,8 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry/registrytest"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/restore"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -234,7 +234,7 @@ func TestRestoreNamesAnEpochThatWasNotLost(t *testing.T) {
 		lost.rollBack(wholeMachine)
 		directory := t.TempDir()
 		meshtest.RequireNoError(t, meshdirectory.ReplaceDirectory(directory, lost.backupDirectory))
-		var result admin.RestoreResult
+		var result restore.RestoreResult
 		meshtest.RunCommand(t, exitSuccess, "--directory", directory, "restore", "--all", "--json").DecodeJSON(&result)
 		meshtest.RunCommand(t, exitError, "--directory", directory, "registry", "apply", "--yes", writeRegistryFile(t, lost.committee.BuildUpdate())).
 			RequireText(fmt.Sprintf("register epoch %d instead", result.UnusedEpoch))

@@ -8,8 +8,8 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/restore"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -49,7 +49,7 @@ func TestRestoreReactivatesAGroupFromABackup(t *testing.T) {
 			mesh.RunCommand(exitNegative, "status").RequireText("unavailable 0/5", "stale")
 			mesh.RunCommand(exitHold, "verify", "--timeout", "500ms", writeCertificate(t, meshtest.SignConflict(committees[0], rounds[0])))
 
-			var result admin.RestoreResult
+			var result restore.RestoreResult
 			mesh.RunCommand(exitSuccess, "restore", "--json").DecodeJSON(&result)
 			meshtest.RequireEqual(t, "restored groups", result.Groups, []topology.GroupID{group})
 			meshtest.RequireEqual(t, "sealed epoch count", len(result.SealedEpochs), 2)

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/retention"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -26,7 +26,7 @@ func TestPruneRunsAgainAfterAKillAndLosesNoAcceptance(t *testing.T) {
 		paths, err := filepath.Glob(filepath.Join(exportDirectory, "*")) // with any temporary file
 		meshtest.RequireNoError(t, err)
 		acceptances := readAcceptances(t, paths...)
-		isOther := func(acceptance admin.Acceptance) bool { return acceptance.Epoch != signed.Epoch }
+		isOther := func(acceptance retention.Acceptance) bool { return acceptance.Epoch != signed.Epoch }
 		if len(paths) == 0 || len(acceptances) != len(paths) || slices.ContainsFunc(acceptances, isOther) {
 			t.Fatalf("files %q have %+v, expected each to have the acceptance of %s", paths, acceptances, signed.Key)
 		}

@@ -17,9 +17,10 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/retention"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -31,22 +32,22 @@ func resetJournalTimes(t *testing.T, mesh *meshtest.Mesh) {
 	}
 }
 
-func runPrune(mesh *meshtest.Mesh, arguments ...string) (result admin.RetentionResult) {
+func runPrune(mesh *meshtest.Mesh, arguments ...string) (result retention.RetentionResult) {
 	mesh.RunCommand(exitSuccess, append([]string{"registry", "prune", "--json"}, arguments...)...).DecodeJSON(&result)
 	return result
 }
 
-func listEpochNames(epochs []admin.SupersededEpoch) (names []admin.EpochName) {
+func listEpochNames(epochs []retention.SupersededEpoch) (names []meshclient.EpochName) {
 	for _, epoch := range epochs {
 		names = append(names, epoch.EpochName)
 	}
 	return names
 }
 
-func readAcceptances(t *testing.T, paths ...string) (acceptances []admin.Acceptance) {
+func readAcceptances(t *testing.T, paths ...string) (acceptances []retention.Acceptance) {
 	for _, path := range paths {
 		for line := range strings.Lines(readText(t, path)) {
-			var acceptance admin.Acceptance
+			var acceptance retention.Acceptance
 			meshtest.RequireNoError(t, json.Unmarshal([]byte(line), &acceptance))
 			acceptances = append(acceptances, acceptance)
 		}
@@ -76,7 +77,7 @@ func TestPruneKeepsEpochsThatWereUsedWithinTheAge(t *testing.T) {
 		administrator := mesh.OpenAdmin()
 		time.Sleep(age)
 		meshtest.WaitUntil(t, func() error {
-			result, err := administrator.PruneSupersededEpochs(t.Context(), admin.RetentionOptions{Age: age, DryRun: true})
+			result, err := retention.New(administrator).PruneSupersededEpochs(t.Context(), retention.RetentionOptions{Age: age, DryRun: true})
 			if err == nil && len(result.Epochs) != 6 {
 				return fmt.Errorf("%d epochs have expired, expected 6", len(result.Epochs))
 			}
@@ -84,7 +85,7 @@ func TestPruneKeepsEpochsThatWereUsedWithinTheAge(t *testing.T) {
 		})
 		start := time.Now()
 		mesh.RequireReason(meshtest.SignFirst(rechecked, 1), certificate.ReasonQuorumMet)
-		result, err := administrator.PruneSupersededEpochs(t.Context(), admin.RetentionOptions{Age: age, Review: func([]admin.SupersededEpoch) error {
+		result, err := retention.New(administrator).PruneSupersededEpochs(t.Context(), retention.RetentionOptions{Age: age, Review: func([]retention.SupersededEpoch) error {
 			mesh.RequireReason(meshtest.SignFirst(late, 2), certificate.ReasonQuorumMet)
 			mesh.ApplyUpdate(&registry.Update{Seals: []registry.Range{{Committee: "mistaken", Epoch: 2, ThroughRound: registry.AllRounds}}})
 			return nil
@@ -93,8 +94,8 @@ func TestPruneKeepsEpochsThatWereUsedWithinTheAge(t *testing.T) {
 		if time.Since(start) >= age {
 			continue
 		}
-		meshtest.RequireEqual(t, "pruned epochs", listEpochNames(result.Epochs), []admin.EpochName{{Committee: "idle", Epoch: 1}})
-		meshtest.RequireEqual(t, "epochs in use", listEpochNames(result.InUseEpochs), []admin.EpochName{
+		meshtest.RequireEqual(t, "pruned epochs", listEpochNames(result.Epochs), []meshclient.EpochName{{Committee: "idle", Epoch: 1}})
+		meshtest.RequireEqual(t, "epochs in use", listEpochNames(result.InUseEpochs), []meshclient.EpochName{
 			{Committee: "rechecked", Epoch: 1}, {Committee: "rechecked", Epoch: 2}, {Committee: "late", Epoch: 1}, {Committee: "late", Epoch: 2},
 		})
 		meshtest.RequireEqual(t, "younger epoch count", result.YoungerEpochCount, 1)
@@ -223,7 +224,7 @@ func TestPruneNeverFollowsTheSealOfTheOnlySuccessor(t *testing.T) {
 		registerNextEpoch(mesh, mesh.RegisterCommittee(name))
 		mistake := &registry.Update{Seals: []registry.Range{{Committee: name, Epoch: 2, ThroughRound: registry.AllRounds}}}
 		var sealing errgroup.Group
-		_, err := administrator.PruneSupersededEpochs(t.Context(), admin.RetentionOptions{Review: func([]admin.SupersededEpoch) error {
+		_, err := retention.New(administrator).PruneSupersededEpochs(t.Context(), retention.RetentionOptions{Review: func([]retention.SupersededEpoch) error {
 			other := mesh.OpenAdmin()
 			sealing.Go(func() error {
 				time.Sleep(time.Duration(index) * 3 * time.Millisecond)
@@ -261,8 +262,8 @@ func TestFrequentSealsKeepNoOtherCommitteeFromBeingPruned(t *testing.T) {
 		})
 	}
 	administrator := mesh.OpenAdmin()
-	options := admin.RetentionOptions{ExportDirectory: t.TempDir(), Review: func([]admin.SupersededEpoch) error { return nil }}
-	result, err := administrator.PruneSupersededEpochs(t.Context(), options)
+	options := retention.RetentionOptions{ExportDirectory: t.TempDir(), Review: func([]retention.SupersededEpoch) error { return nil }}
+	result, err := retention.New(administrator).PruneSupersededEpochs(t.Context(), options)
 	isDone.Store(true)
 	meshtest.RequireNoError(t, errors.Join(err, sealing.Wait()))
 	state, err := administrator.FetchRegistry(t.Context())
@@ -270,7 +271,7 @@ func TestFrequentSealsKeepNoOtherCommitteeFromBeingPruned(t *testing.T) {
 	for _, name := range []string{"chf", "eur", "usd"} {
 		isPruned := state.FindEpoch(name, 1).IsPruned(registry.AllRounds)
 		meshtest.RequireEqual(t, name+" is pruned or is the sealed committee", isPruned || name == "eur", true)
-		meshtest.RequireEqual(t, name+" is reported as pruned", slices.Contains(listEpochNames(result.Epochs), admin.EpochName{Committee: name, Epoch: 1}), isPruned)
+		meshtest.RequireEqual(t, name+" is reported as pruned", slices.Contains(listEpochNames(result.Epochs), meshclient.EpochName{Committee: name, Epoch: 1}), isPruned)
 		meshtest.RequireEqual(t, name+" is reported as skipped", slices.Contains(result.SkippedCommittees, name), !isPruned)
 	}
 }

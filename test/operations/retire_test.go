@@ -17,8 +17,8 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/membership"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
@@ -135,9 +135,9 @@ func TestRetiredGroupIsNoLongerNeeded(t *testing.T) {
 	observer := t.TempDir()
 	meshtest.RequireNoError(t, os.CopyFS(meshdirectory.GetClientDirectory(observer), os.DirFS(meshdirectory.GetClientDirectory(mesh.Directory))))
 	meshtest.RunCommand(t, exitSuccess, "status", "--directory", observer).RequireText("10 of 10 ready")
-	var described admin.Topology
+	var described membership.Topology
 	mesh.RunCommand(exitSuccess, "topology", "--json").DecodeJSON(&described)
-	meshtest.RequireEqual(t, "group 1", described.Groups[1], admin.Group{ID: 1, State: admin.GroupRetired, EpochCount: 1, Nodes: []admin.Node{}})
+	meshtest.RequireEqual(t, "group 1", described.Groups[1], membership.Group{ID: 1, State: membership.GroupRetired, EpochCount: 1, Nodes: []membership.Node{}})
 	mesh.RunCommand(exitError, "topology", "replace", "node-5").RequireText("retired")
 	mesh.RunCommand(exitError, "restore", "--group", "1").RequireText("retired")
 
@@ -249,7 +249,7 @@ func TestRetireKeepsWaitingForNodesThatStopAnswering(t *testing.T) {
 			isKilled = true
 		}
 	}
-	_, err := operator.RetireGroups(ctx, []topology.GroupID{1})
+	_, err := membership.New(operator).RetireGroups(ctx, []topology.GroupID{1})
 	require.ErrorContains(t, err, "has not sent its statements")
 	mesh.RunCommand(exitSuccess, "topology", "retire", "1").RequireText("node-5")
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -36,7 +36,7 @@ func TestRevokedNodeStopsAndItsReplacementServes(t *testing.T) {
 	// An observer without the admin directory learns the revocation from the nodes.
 	observer := t.TempDir()
 	meshtest.RequireNoError(t, os.CopyFS(meshdirectory.GetClientDirectory(observer), os.DirFS(meshdirectory.GetClientDirectory(mesh.Directory))))
-	var status admin.Status
+	var status meshclient.Status
 	meshtest.RunCommand(t, exitSuccess, "status", "--directory", observer, "--json").DecodeJSON(&status)
 	meshtest.RequireEqual(t, "revoked", status.Groups[0].Nodes[4].Revoked, true)
 

@@ -10,8 +10,8 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/registry/registrytest"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/reports"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -47,7 +47,7 @@ func TestRevokedAncestorStopsItsDescendantsAndShowsInReports(t *testing.T) {
 
 	// The release that all members signed after the revocation has not relied on the revoked one.
 	for _, selection := range []string{"--all", "--signer=machine", "--signer=eur/signer-00"} {
-		var exposure admin.Exposure
+		var exposure reports.Exposure
 		mesh.RunCommand(exitSuccess, "evidence", "exposure", "--json", selection).DecodeJSON(&exposure)
 		meshtest.RequireEqual(t, "release count for "+selection, len(exposure.Releases), 1)
 		meshtest.RequireEqual(t, "remaining weight for "+selection, exposure.Releases[0].RemainingWeight, 6)
@@ -74,17 +74,17 @@ func TestRevokedAncestorStopsItsDescendantsAndShowsInReports(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "evidence", "verify", meshtest.WriteFile(t, "list.json", mesh.RunCommand(exitSuccess, "evidence", "list", "--json").Stdout))
 	auditorDirectory := t.TempDir()
 	mesh.RunCommand(exitSuccess, "identity", "issue", "auditor/risk", "--output", filepath.Join(auditorDirectory, "client"))
-	showSigner := func(name string) (report admin.SignerReport) {
+	showSigner := func(name string) (report reports.SignerReport) {
 		meshtest.RunCommand(t, exitSuccess, "--directory", auditorDirectory, "signer", "show", "--json", name).DecodeJSON(&report)
 		return report
 	}
 	revoked, quarantined := showSigner(clone.PublicKey.String()), showSigner(jpy.GetMemberID(4))
-	meshtest.RequireEqual(t, "signer", revoked.LineageNode, admin.LineageNode{
-		ID: clone.ID, PublicKey: clone.PublicKey.String(), Status: admin.LineageRevoked, Parents: clone.Parents, RevokedID: "machine",
+	meshtest.RequireEqual(t, "signer", revoked.LineageNode, reports.LineageNode{
+		ID: clone.ID, PublicKey: clone.PublicKey.String(), Status: reports.LineageRevoked, Parents: clone.Parents, RevokedID: "machine",
 	})
 	meshtest.RequireEqual(t, "ancestors", []string{revoked.Ancestors[0].ID, revoked.Ancestors[1].ID}, []string{"snapshot", "machine"})
-	meshtest.RequireEqual(t, "epoch state", revoked.Epochs[0].State, admin.CommitteeDisabled)
-	meshtest.RequireEqual(t, "status", quarantined.Status, admin.LineageQuarantined)
+	meshtest.RequireEqual(t, "epoch state", revoked.Epochs[0].State, reports.CommitteeDisabled)
+	meshtest.RequireEqual(t, "status", quarantined.Status, reports.LineageQuarantined)
 	meshtest.RequireEqual(t, "round of the proof", quarantined.Proofs[0].Round, 3)
 	meshtest.RequireEqual(t, "weight if revoked", showSigner(usd.GetMemberID(10)).Epochs[0].WeightIfRevoked, 9)
 	mesh.RunCommand(exitError, "signer", "show", "typo").RequireText(`signer "typo" is neither`)

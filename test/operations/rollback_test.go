@@ -13,14 +13,16 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/membership"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/restore"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
-func needsOperator(node admin.NodeStatus) bool { return node.NeedsResume || node.NeedsRestore }
+func needsOperator(node meshclient.NodeStatus) bool { return node.NeedsResume || node.NeedsRestore }
 
 // copyInPlace overwrites the files of target, which keep their inodes and birth times.
 func copyInPlace(t *testing.T, target, source string) {
@@ -87,7 +89,7 @@ func TestReturnOfSupersededMachinesHolds(t *testing.T) {
 	mesh.KillNodes(2, 3)
 
 	meshtest.RequireNoError(t, mesh.Start(0, 1, 4, 5))
-	mesh.WaitForStatus(func(node admin.NodeStatus) bool { return node.KnownStale }, 0, 1)
+	mesh.WaitForStatus(func(node meshclient.NodeStatus) bool { return node.KnownStale }, 0, 1)
 	mesh.RunCommand(exitError, "resume", "--yes", "--timeout", "3s")
 	requireHold(t, mesh, meshtest.SignConflict(committee, 1))
 	mesh.StartNodes(2, 3)
@@ -179,7 +181,7 @@ func TestResumeDoesNotVouchForAStartAfterItsQuestion(t *testing.T) {
 		mesh.WaitForStatus(needsResume, owners...)
 	}
 	restart()
-	_, err := authority.Resume(t.Context(), nil, func(*admin.Resumption) error {
+	_, err := restore.New(membership.New(authority)).Resume(t.Context(), nil, func(*restore.Resumption) error {
 		restart()
 		authority.Timeout = 3 * time.Second
 		return nil
@@ -203,7 +205,7 @@ func TestReplacementsWithoutTheSettingHoldAfterARollback(t *testing.T) {
 		mesh.RunCommand(exitSuccess, "topology", "replace", id.String(), "--yes", "--without-quorum").RequireText("declare no anchors")
 	}
 	meshtest.RequireNoError(t, mesh.Start(owners...))
-	mesh.WaitForStatus(func(admin.NodeStatus) bool { return true }, owners...)
+	mesh.WaitForStatus(func(meshclient.NodeStatus) bool { return true }, owners...)
 	mesh.RunCommand(exitSuccess, "restore", "--all", "--yes", "--confirm-stopped", "node-0,node-1,node-2,node-3,node-4")
 	committee := mesh.RegisterCommittee("eur")
 

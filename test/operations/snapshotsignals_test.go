@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/node/anchor"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -16,7 +16,7 @@ func TestStatusAndLogShowTheSnapshotSignals(t *testing.T) {
 	hypervisor, _ := anchor.OpenHypervisor("/")
 	defer hypervisor.Close()
 	mesh, expected := meshtest.StartMesh(t, 5), hypervisor.ListSignals()
-	var status admin.Status
+	var status meshclient.Status
 	mesh.RunCommand(0, "status", "--json").DecodeJSON(&status)
 	meshtest.RequireEqual(t, "signals", fmt.Sprint(status.Groups[0].Nodes[0].SnapshotSignals), fmt.Sprint(expected))
 	log, err := os.ReadFile(mesh.GetProcess(0).LogPath)

@@ -7,8 +7,8 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -33,9 +33,9 @@ func waitForRecoveryState(t *testing.T, mesh *meshtest.Mesh, fragment string, id
 func TestStatusFollowsNodeFailures(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
-	var status admin.Status
+	var status meshclient.Status
 	mesh.RunCommand(exitSuccess, "status", "--json").DecodeJSON(&status)
-	if group := status.Groups[0]; status.Registry != admin.Consistent || group.Health != admin.Healthy || *group.MinFreeDiskBytes == 0 {
+	if group := status.Groups[0]; status.Registry != meshclient.Consistent || group.Health != meshclient.Healthy || *group.MinFreeDiskBytes == 0 {
 		t.Fatalf("status is %+v, expected a consistent, healthy mesh with free disk space", status)
 	}
 	mesh.RunCommand(exitError, "status", "--safe-to-stop", "node-5").RequireText("node-5 does not exist")

@@ -9,9 +9,9 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/restore"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -51,7 +51,7 @@ func TestRestorePrintsASummaryAndTheDailyRollGoesOn(t *testing.T) {
 	paths, err := filepath.Glob(filepath.Join(meshdirectory.GetAdminDirectory(mesh.Directory), "restore-*.json"))
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "result files", len(paths), 1)
-	var result admin.RestoreResult
+	var result restore.RestoreResult
 	meshtest.RequireNoError(t, json.Unmarshal([]byte(readText(t, paths[0])), &result))
 	meshtest.RequireEqual(t, "sealed epochs in the file", len(result.SealedEpochs), copyCount+3)
 	epochs = readSuccessorEpochs(t, result.SuccessorFile)

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
@@ -32,7 +32,7 @@ func startTutorialMesh(t *testing.T) (directory string, blocks [][]string) {
 	// With exec, the end of the test signals qcmesh instead of the shell.
 	script := fmt.Sprintf("qcmesh() { exec %q \"$@\"; }\n%s", meshtest.GetExecutable(t), blocks[0][1])
 	startServer(t, directory, nil, "bash", "-euc", script)
-	mesh.WaitForStatus(func(status admin.NodeStatus) bool { return status.Ready }, mesh.ListOwners(0)...)
+	mesh.WaitForStatus(func(status meshclient.NodeStatus) bool { return status.Ready }, mesh.ListOwners(0)...)
 	return directory, blocks[1:]
 }
 

@@ -11,8 +11,8 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/restore"
 	"github.com/wilhaven/qcmesh/internal/testtools/chaos"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
@@ -112,7 +112,7 @@ func (o *operator) restoreGroups(selectionFlag string, groups ...topology.GroupI
 	for _, id := range o.listNodes() {
 		names = append(names, id.String())
 	}
-	var result admin.RestoreResult
+	var result restore.RestoreResult
 	arguments := []string{"restore", "--json", selectionFlag, "--confirm-stopped", strings.Join(names, ",")}
 	if o.mayJournalBeOld {
 		arguments = append(arguments, "--confirm-log", strings.Join(names, ","))

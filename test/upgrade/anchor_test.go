@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
-func isKnownStale(status admin.NodeStatus) bool { return status.KnownStale }
-func needsResume(status admin.NodeStatus) bool  { return status.NeedsResume }
+func isKnownStale(status meshclient.NodeStatus) bool { return status.KnownStale }
+func needsResume(status meshclient.NodeStatus) bool  { return status.NeedsResume }
 
 // The archive "mesh" is an earlier state of "interrupted-prune". Every store is rolled back, so
 // only the anchors can reveal it.

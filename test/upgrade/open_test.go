@@ -10,7 +10,8 @@ import (
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/membership"
+	"github.com/wilhaven/qcmesh/internal/operations/restore"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -138,7 +139,7 @@ func (f *fixture) startAndWaitUntilRestorable() {
 	meshtest.RequireNoError(f.t, f.Start(allNodes...))
 	observer := f.OpenAdmin()
 	meshtest.WaitUntil(f.t, func() error {
-		_, err := observer.Restore(f.t.Context(), admin.RestoreOptions{AllGroups: true, DryRun: true})
+		_, err := restore.New(membership.New(observer)).Restore(f.t.Context(), restore.RestoreOptions{AllGroups: true, DryRun: true})
 		return err
 	})
 }

@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
@@ -18,9 +18,9 @@ func TestUpDeclaresAndResumesALoopbackMesh(t *testing.T) {
 			meshtest.RequireNoError(t, err)
 			t.Cleanup(up.Stop)
 			if arguments != nil {
-				mesh.WaitForStatus(func(node admin.NodeStatus) bool { return node.AnchorDeclared }, 0)
+				mesh.WaitForStatus(func(node meshclient.NodeStatus) bool { return node.AnchorDeclared }, 0)
 			} else {
-				mesh.WaitForStatus(func(node admin.NodeStatus) bool { return node.Ready && node.AnchorDeclared }, allNodes...)
+				mesh.WaitForStatus(func(node meshclient.NodeStatus) bool { return node.Ready && node.AnchorDeclared }, allNodes...)
 				mesh.requireReleasedFacts()
 			}
 			up.Stop()

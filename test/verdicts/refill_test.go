@@ -13,7 +13,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/storage"
@@ -80,12 +80,12 @@ func TestEmptyDiskVotesDuringItsRefill(t *testing.T) {
 	for id, fileSystem := range fileSystems {
 		mesh.startInProcess(topology.NodeID(id), fileSystem)
 	}
-	mesh.WaitForStatus(func(status admin.NodeStatus) bool { return status.Ready }, 0, 1, 2)
+	mesh.WaitForStatus(func(status meshclient.NodeStatus) bool { return status.Ready }, 0, 1, 2)
 	gate.Lock()
 	allowReads := sync.OnceFunc(gate.Unlock)
 	defer allowReads()
 	meshtest.RequireNoError(t, mesh.Start(4))
-	mesh.WaitForStatus(func(status admin.NodeStatus) bool { return status.VotesEarly && !status.Ready }, 4)
+	mesh.WaitForStatus(func(status meshclient.NodeStatus) bool { return status.VotesEarly && !status.Ready }, 4)
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
 
 	fileSystems[2].writeMutex.Lock()

@@ -1,5 +1,5 @@
-// Package admin inspects and changes a running mesh. An Observer reads with any
-// identity; an Admin also holds the authority's keys.
+// Package admin opens a mesh with its admin directory, reads and updates its registry, and keeps the journal
+// equal to that log. Packages membership, keys, restore, retention, reports and backup build the commands on it.
 package admin
 
 import (
@@ -10,22 +10,24 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
+	"github.com/wilhaven/qcmesh/internal/operations/journal"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 // Admin acts as a mesh's authority.
 type Admin struct {
-	Observer
-	mesh     *meshdirectory.Mesh
-	identity credentials.Identity
-	// isReader is set if there is no admin directory, and so no key and no journal.
-	isReader bool
+	meshclient.Observer
+	Mesh     *meshdirectory.Mesh
+	Identity credentials.Identity
+	// IsReader is set if there is no admin directory, and so no key and no journal.
+	IsReader bool
 	// isClient is set if the identity may lack the methods of an auditor.
 	isClient bool
 	// logSource, if set, is the node whose log is read as it is, because the registry group may have no majority.
 	logSource *topology.NodeID
-	journal   *Journal
+	Journal   *journal.Journal
 	// lastLogSlot is the slot of the owner that returned the last page of the log. It is asked first for the next one.
 	lastLogSlot *atomic.Int64
 }
@@ -44,31 +46,31 @@ func openWith(loadMesh func(string) (*meshdirectory.Mesh, error), meshDirectory 
 	if err != nil {
 		return nil, fmt.Errorf("%w; run `qcmesh identity issue administrator/NAME --output DIR`, and copy its cert.pem and key.pem to the admin directory", err)
 	}
-	admin := newAdmin(mesh, newOfflineObserver(mesh))
-	admin.useCredentials(tlsCredentials)
+	admin := New(mesh, meshclient.NewOffline(mesh))
+	admin.UseCredentials(tlsCredentials)
 	return admin, nil
 }
 
-func newAdmin(mesh *meshdirectory.Mesh, observer *Observer) *Admin {
+func New(mesh *meshdirectory.Mesh, observer *meshclient.Observer) *Admin {
 	directory := filepath.Join(meshdirectory.GetAdminDirectory(mesh.Directory), "journal")
-	return &Admin{Observer: *observer, mesh: mesh, journal: newJournal(directory, mesh.Genesis.Anchor), lastLogSlot: new(atomic.Int64)}
+	return &Admin{Observer: *observer, Mesh: mesh, Journal: journal.New(directory, mesh.Genesis.Anchor), lastLogSlot: new(atomic.Int64)}
 }
 
-// clone returns a copy of a that can have other addresses, options or another journal.
-func (a *Admin) clone() *Admin { return new(*a) }
+// Clone returns a copy of a that can have other addresses, options or another journal.
+func (a *Admin) Clone() *Admin { return new(*a) }
 
 // OpenObserver uses the admin directory if meshDirectory has one. Otherwise it uses the client directory,
 // and asks the mesh for its topology. It fails unless enough nodes answer to rule out a revoked one.
-func OpenObserver(ctx context.Context, meshDirectory string, options Options) (*Observer, error) {
+func OpenObserver(ctx context.Context, meshDirectory string, options meshclient.Options) (*meshclient.Observer, error) {
 	return openObserver(ctx, meshDirectory, options, true)
 }
 
 // OpenStatusObserver is OpenObserver for a status, which must also describe a mesh without a majority.
-func OpenStatusObserver(ctx context.Context, meshDirectory string, options Options) (*Observer, error) {
+func OpenStatusObserver(ctx context.Context, meshDirectory string, options meshclient.Options) (*meshclient.Observer, error) {
 	return openObserver(ctx, meshDirectory, options, false)
 }
 
-func openObserver(ctx context.Context, meshDirectory string, options Options, needsMajority bool) (*Observer, error) {
+func openObserver(ctx context.Context, meshDirectory string, options meshclient.Options, needsMajority bool) (*meshclient.Observer, error) {
 	if meshdirectory.HasAdminDirectory(meshDirectory) {
 		admin, err := openAdminReader(ctx, meshDirectory, options, needsMajority)
 		if err != nil {
@@ -76,11 +78,16 @@ func openObserver(ctx context.Context, meshDirectory string, options Options, ne
 		}
 		return &admin.Observer, nil
 	}
-	return discover(ctx, meshDirectory, options, needsMajority)
+	return meshclient.Discover(ctx, meshDirectory, options, needsMajority)
 }
 
 // CA returns the mesh's certificate authority.
-func (a *Admin) CA() *ca.CA { return a.mesh.CA }
+func (a *Admin) CA() *ca.CA { return a.Mesh.CA }
 
 // Mesh returns the mesh's name.
-func (a *Admin) Mesh() string { return a.mesh.Authority.Mesh }
+func (a *Admin) GetMeshName() string { return a.Mesh.Authority.Mesh }
+
+// OpenWithoutAuthorityKey is Open for a rotation of that key.
+func OpenWithoutAuthorityKey(meshDirectory string) (*Admin, error) {
+	return openWith(meshdirectory.LoadMeshWithoutKeys, meshDirectory)
+}

@@ -11,6 +11,8 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/journal"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -27,18 +29,18 @@ func (a *Admin) StartVouching(ctx context.Context) (stop func()) {
 
 // StartVouchingForUpgrade is StartVouching that also resumes the disks of an earlier release, if their anchors are now in the mesh directory.
 func (a *Admin) StartVouchingForUpgrade(ctx context.Context) (stop func()) {
-	return a.repeatSurvey(ctx, func(a *Admin, ctx context.Context, statuses []statusReply) {
+	return a.repeatSurvey(ctx, func(a *Admin, ctx context.Context, statuses []meshclient.StatusReply) {
 		a.vouchForNewGroups(ctx, statuses)
-		if a.mesh.HasLoopbackAnchors() {
+		if a.Mesh.HasLoopbackAnchors() {
 			a.vouchForUpgradedDisks(ctx, statuses)
 		}
 	})
 }
 
 // repeatSurvey passes the statuses of all nodes to handle, in the background. A failure there is retried with the next survey.
-func (a *Admin) repeatSurvey(ctx context.Context, handle func(*Admin, context.Context, []statusReply)) (stop func()) {
+func (a *Admin) repeatSurvey(ctx context.Context, handle func(*Admin, context.Context, []meshclient.StatusReply)) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	background := a.withVolatileAddressBook()
+	background := a.WithVolatileAddressBook()
 	var group sync.WaitGroup
 	group.Go(func() {
 		for delay := minVouchingDelay; ; delay = min(2*delay, maxVouchingDelay) {
@@ -46,7 +48,7 @@ func (a *Admin) repeatSurvey(ctx context.Context, handle func(*Admin, context.Co
 			case <-ctx.Done():
 				return
 			case <-time.After(delay):
-				handle(background, ctx, background.fetchStatuses(ctx, background.listNodes()))
+				handle(background, ctx, background.FetchStatuses(ctx, background.ListNodes()))
 			}
 		}
 	})
@@ -57,43 +59,43 @@ func (a *Admin) repeatSurvey(ctx context.Context, handle func(*Admin, context.Co
 }
 
 // vouchForNewGroups needs an answer from every owner, because this admin directory may be an old copy, and a silent owner may have records.
-func (a *Admin) vouchForNewGroups(ctx context.Context, statuses []statusReply) {
-	for owners := range slices.Chunk(statuses, a.layout.Replicas) {
-		group, newOwners := a.summarizeGroup(owners), selectByTrust(owners, quorum.New)
-		isWaiting := len(newOwners) > 0 && group.Health == Unavailable && !group.NeedsRestore && len(listAnswering(owners)) == len(owners)
+func (a *Admin) vouchForNewGroups(ctx context.Context, statuses []meshclient.StatusReply) {
+	for owners := range slices.Chunk(statuses, a.Layout.Replicas) {
+		group, newOwners := a.SummarizeGroup(owners), meshclient.SelectByTrust(owners, quorum.New)
+		isWaiting := len(newOwners) > 0 && group.Health == meshclient.Unavailable && !group.NeedsRestore && len(meshclient.ListAnswering(owners)) == len(owners)
 		if isWaiting && a.isUnusedInJournal(group.ID) && a.isUnusedInMesh(ctx, statuses, group.ID) {
-			_ = a.sendStatement(ctx, newOwners, true)
+			_ = a.SendStatement(ctx, newOwners, true)
 		}
 	}
 }
 
 // isUnusedInJournal reports whether the journal rules out an epoch on group, and for the registry group any update.
 func (a *Admin) isUnusedInJournal(group topology.GroupID) bool {
-	paths, err := a.journal.listPaths(journalSuffix)
+	paths, err := a.Journal.ListPaths(journal.UpdateSuffix)
 	if err != nil || group == topology.RegistryGroup && len(paths) > 0 {
 		return false
 	}
-	isInitial := int(group) < a.mesh.Genesis.GroupCount
+	isInitial := int(group) < a.Mesh.Genesis.GroupCount
 	return !slices.ContainsFunc(paths, func(path string) bool {
-		_, update, err := a.journal.readEntry(path)
+		_, update, err := a.Journal.ReadEntry(path)
 		return err != nil || isInitial && len(update.Committees) > 0 || !isInitial && update.GroupCount > int(group)
 	})
 }
 
 // isUnusedInMesh reports whether the registry logs of the nodes that answer agree with isUnusedInJournal.
-func (a *Admin) isUnusedInMesh(ctx context.Context, statuses []statusReply, group topology.GroupID) bool {
-	if !hasAny(statuses, func(status *qcmeshv1.GetStatusResponse) bool { return status.Checkpoint.GetSize() > 0 }) {
+func (a *Admin) isUnusedInMesh(ctx context.Context, statuses []meshclient.StatusReply, group topology.GroupID) bool {
+	if !meshclient.HasAny(statuses, func(status *qcmeshv1.GetStatusResponse) bool { return status.Checkpoint.GetSize() > 0 }) {
 		return true
 	}
-	state, isKnown := a.fetchStateIfAvailable(ctx, statuses)
+	state, isKnown := a.FetchStateIfAvailable(ctx, statuses)
 	return isKnown && group != topology.RegistryGroup && state.GetGroupUsage(group).EpochCount == 0
 }
 
-func (a *Admin) vouchForUpgradedDisks(ctx context.Context, statuses []statusReply) {
-	for owners := range slices.Chunk(statuses, a.layout.Replicas) {
-		upgraded := slices.DeleteFunc(selectByTrust(owners, quorum.Unvouched), func(owner statusReply) bool { return !owner.response.FromEarlierRelease })
+func (a *Admin) vouchForUpgradedDisks(ctx context.Context, statuses []meshclient.StatusReply) {
+	for owners := range slices.Chunk(statuses, a.Layout.Replicas) {
+		upgraded := slices.DeleteFunc(meshclient.SelectByTrust(owners, quorum.Unvouched), func(owner meshclient.StatusReply) bool { return !owner.Response.FromEarlierRelease })
 		if len(upgraded) > 0 {
-			_ = a.sendStatement(ctx, upgraded, false)
+			_ = a.SendStatement(ctx, upgraded, false)
 		}
 	}
 }
@@ -104,27 +106,27 @@ func (a *Admin) waitForFirstStarts(ctx context.Context, state *registry.State, u
 	if state.EpochCount() > 0 || !slices.ContainsFunc(update.Committees, func(committee registry.Committee) bool { return !committee.Restored }) {
 		return nil
 	}
-	groups := slices.DeleteFunc(a.listGroups(), func(group topology.GroupID) bool {
-		return group == topology.RegistryGroup || int(group) >= a.mesh.Genesis.GroupCount || state.IsDrained(group)
+	groups := slices.DeleteFunc(a.ListGroups(), func(group topology.GroupID) bool {
+		return group == topology.RegistryGroup || int(group) >= a.Mesh.Genesis.GroupCount || state.IsDrained(group)
 	})
 	if len(groups) == 0 {
 		return nil
 	}
 	defer a.StartVouching(ctx)()
 	hasStarted := map[string]bool{}
-	return a.waitUntil(ctx, func() error {
-		for _, status := range a.fetchStatuses(ctx, a.listNodes()) {
-			if status.response.GetReady() {
-				hasStarted[status.node.String()] = true
+	return a.WaitUntil(ctx, func() error {
+		for _, status := range a.FetchStatuses(ctx, a.ListNodes()) {
+			if status.Response.GetReady() {
+				hasStarted[status.Node.String()] = true
 			}
 			// Only an active node reports to its witnesses.
-			for _, observation := range status.response.GetObservations() {
+			for _, observation := range status.Response.GetObservations() {
 				hasStarted[observation.NodeId] = true
 			}
 		}
 		for _, group := range groups {
-			started := slices.DeleteFunc(a.listOwners(group), func(owner topology.NodeID) bool { return !hasStarted[owner.String()] })
-			if len(started) < a.layout.Majority() {
+			started := slices.DeleteFunc(a.ListOwners(group), func(owner topology.NodeID) bool { return !hasStarted[owner.String()] })
+			if len(started) < a.Layout.Majority() {
 				return fmt.Errorf("group %d must start before the mesh's first committee epoch is registered; start all of its nodes", group)
 			}
 		}
@@ -132,26 +134,26 @@ func (a *Admin) waitForFirstStarts(ctx context.Context, state *registry.State, u
 	})
 }
 
-// fetchStateIfAvailable reads the registry only if statuses show a ready majority of its group.
-func (a *Admin) fetchStateIfAvailable(ctx context.Context, statuses []statusReply) (state *registry.State, isKnown bool) {
-	if !slices.Contains(a.listGroupsWithMajority(statuses, (*qcmeshv1.GetStatusResponse).GetReady), topology.RegistryGroup) {
+// FetchStateIfAvailable reads the registry only if statuses show a ready majority of its group.
+func (a *Admin) FetchStateIfAvailable(ctx context.Context, statuses []meshclient.StatusReply) (state *registry.State, isKnown bool) {
+	if !slices.Contains(a.ListGroupsWithMajority(statuses, (*qcmeshv1.GetStatusResponse).GetReady), topology.RegistryGroup) {
 		return nil, false
 	}
-	state, err := a.fetchState(ctx)
+	state, err := a.FetchState(ctx)
 	return state, err == nil
 }
 
-// sendStatement signs a statement for the boot IDs in owners, which are of one group, and delivers it.
-func (a *Admin) sendStatement(ctx context.Context, owners []statusReply, isFirstStart bool) error {
-	statement := registry.ResumeStatement{Group: a.layout.Group(owners[0].node), IsFirstStart: isFirstStart}
+// SendStatement signs a statement for the boot IDs in owners, which are of one group, and delivers it.
+func (a *Admin) SendStatement(ctx context.Context, owners []meshclient.StatusReply, isFirstStart bool) error {
+	statement := registry.ResumeStatement{Group: a.Layout.Group(owners[0].Node), IsFirstStart: isFirstStart}
 	for _, owner := range owners {
-		statement.BootIDs = append(statement.BootIDs, owner.response.BootId)
+		statement.BootIDs = append(statement.BootIDs, owner.Response.BootId)
 	}
 	var failures []error
-	request := &qcmeshv1.ResumeRequest{SignedStatement: a.mesh.Authority.Sign(&statement)}
-	for _, result := range callEach(ctx, &a.Observer, listAnswering(owners), nodeClient.Resume, request) {
-		if result.err != nil {
-			failures = append(failures, fmt.Errorf("%s has not taken the statement: %w", result.node, result.err))
+	request := &qcmeshv1.ResumeRequest{SignedStatement: a.Mesh.Authority.Sign(&statement)}
+	for _, result := range meshclient.CallEach(ctx, &a.Observer, meshclient.ListAnswering(owners), meshclient.NodeClient.Resume, request) {
+		if result.Err != nil {
+			failures = append(failures, fmt.Errorf("%s has not taken the statement: %w", result.Node, result.Err))
 		}
 	}
 	return errors.Join(failures...)

@@ -12,27 +12,27 @@ import (
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
-// withLogSource returns a copy of a that reads the log of node without a majority.
-func (a *Admin) withLogSource(node topology.NodeID) *Admin {
-	reader := a.clone()
+// WithLogSource returns a copy of a that reads the log of node without a majority.
+func (a *Admin) WithLogSource(node topology.NodeID) *Admin {
+	reader := a.Clone()
 	reader.logSource = &node
 	return reader
 }
 
-// logReader fetches single updates of the log that state summarizes. It keeps the
+// LogReader fetches single updates of the log that state summarizes. It keeps the
 // last page, so reading in log order transfers each entry at most once.
-type logReader struct {
-	admin      *Admin
-	state      *registry.State
+type LogReader struct {
+	Admin      *Admin
+	State      *registry.State
 	startIndex uint64
 	entries    [][]byte
 }
 
-// fetchUpdate returns the signed form of logged, and its index within its entry.
-func (r *logReader) fetchUpdate(ctx context.Context, logged registry.LoggedUpdate) (authority.Signed, int, error) {
+// FetchUpdate returns the signed form of logged, and its index within its entry.
+func (r *LogReader) FetchUpdate(ctx context.Context, logged registry.LoggedUpdate) (authority.Signed, int, error) {
 	index := logged.LogSize - 1
 	if index < r.startIndex || index-r.startIndex >= uint64(len(r.entries)) {
-		page, err := r.admin.readLogPage(ctx, index)
+		page, err := r.Admin.ReadLogPage(ctx, index)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -41,7 +41,7 @@ func (r *logReader) fetchUpdate(ctx context.Context, logged registry.LoggedUpdat
 	var entry registry.Entry
 	if len(r.entries) > 0 {
 		encoded := r.entries[index-r.startIndex]
-		if r.state.CheckpointAt(index).Extend(encoded) == r.state.CheckpointAt(logged.LogSize) && codec.Decode(encoded, &entry) == nil {
+		if r.State.CheckpointAt(index).Extend(encoded) == r.State.CheckpointAt(logged.LogSize) && codec.Decode(encoded, &entry) == nil {
 			for indexInEntry, signed := range entry.Updates {
 				if registry.HashUpdate(signed) == logged.Hash {
 					return signed, indexInEntry, nil
@@ -52,7 +52,7 @@ func (r *logReader) fetchUpdate(ctx context.Context, logged registry.LoggedUpdat
 	return nil, 0, fmt.Errorf("registry log entry %d has changed, or lacks update %x", index, logged.Hash)
 }
 
-func containsCheckpoint(state *registry.State, checkpoint *qcmeshv1.Checkpoint) bool {
+func ContainsCheckpoint(state *registry.State, checkpoint *qcmeshv1.Checkpoint) bool {
 	if checkpoint.GetSize() > state.Size() {
 		return false
 	}
@@ -60,10 +60,10 @@ func containsCheckpoint(state *registry.State, checkpoint *qcmeshv1.Checkpoint) 
 	return bytes.Equal(head[:], checkpoint.GetHeadHash())
 }
 
-// withVolatileAddressBook returns a copy of a that adopts and merges address books only in memory.
-func (a *Admin) withVolatileAddressBook() *Admin {
-	copied := a.clone()
-	copied.mesh = new(*a.mesh)
-	copied.mesh.IsReadOnly = true
+// WithVolatileAddressBook returns a copy of a that adopts and merges address books only in memory.
+func (a *Admin) WithVolatileAddressBook() *Admin {
+	copied := a.Clone()
+	copied.Mesh = new(*a.Mesh)
+	copied.Mesh.IsReadOnly = true
 	return copied
 }

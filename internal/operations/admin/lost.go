@@ -11,6 +11,8 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/operations/journal"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/registryfile"
 )
 
@@ -19,37 +21,37 @@ var ErrUpdateLost = errors.New("the mesh lacks an update that may have been conf
 
 // replayLostUpdates repeats the updates that a restore from another copy of the
 // admin directory did not know. It returns those that conflict with the log.
-func (a *Admin) replayLostUpdates(ctx context.Context, index *journalIndex, state *registry.State) ([]skippedEntry, error) {
-	markers := index.listUnreplayed()
+func (a *Admin) replayLostUpdates(ctx context.Context, index *journal.Index, state *registry.State) ([]SkippedEntry, error) {
+	markers := index.ListUnreplayed()
 	if len(markers) == 0 {
 		return nil, nil
 	}
-	replayer := a.newMeshReplayer(ctx, state)
-	skipped, err := replayer.replayLost(index, markers)
-	for _, warning := range replayer.warnings {
+	replayer := a.NewMeshReplayer(ctx, state)
+	skipped, err := replayer.ReplayLost(index, markers)
+	for _, warning := range replayer.Warnings {
 		a.ReportProgress("warning: %s", warning)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if replayer.replayedCount > 0 {
-		a.ReportProgress("warning: replayed %d updates that the mesh lost in a rollback; their committee epochs are sealed", replayer.replayedCount)
+	if replayer.ReplayedCount > 0 {
+		a.ReportProgress("warning: replayed %d updates that the mesh lost in a rollback; their committee epochs are sealed", replayer.ReplayedCount)
 	}
 	// Only the replays' confirmations show a later loss of these facts, so they come first.
 	if err := a.reconcileJournal(ctx, index, state); err != nil {
 		return nil, err
 	}
-	skippedPaths := listSkippedPaths(skipped)
-	return skipped, index.addMarkers(index.replayed, replayedSuffix, slices.DeleteFunc(markers, func(marker confirmation) bool {
-		return slices.Contains(skippedPaths, filepath.Join(index.directory, index.updateNames[marker.hash]))
+	skippedPaths := ListSkippedPaths(skipped)
+	return skipped, index.AddMarkers(index.Replayed, journal.ReplayedSuffix, slices.DeleteFunc(markers, func(marker journal.Confirmation) bool {
+		return slices.Contains(skippedPaths, filepath.Join(index.Directory, index.UpdateNames[marker.Hash]))
 	}))
 }
 
 // logLostUpdates records in the log which updates block registrations, so that they do so in every copy of the admin directory.
-func (a *Admin) logLostUpdates(ctx context.Context, index *journalIndex, state *registry.State, skipped []skippedEntry) error {
-	update := &registry.Update{Rollback: registry.RollbackFacts{LostUpdates: listBlockingHashes(skipped)}}
+func (a *Admin) logLostUpdates(ctx context.Context, index *journal.Index, state *registry.State, skipped []SkippedEntry) error {
+	update := &registry.Update{Rollback: registry.RollbackFacts{LostUpdates: ListBlockingHashes(skipped)}}
 	for _, hash := range state.ListUnresolvedUpdates() {
-		isResolved, err := a.isUpdateResolved(index, state, formatUpdateHash(hash))
+		isResolved, err := a.isUpdateResolved(index, state, journal.FormatUpdateHash(hash))
 		if err != nil {
 			return err
 		}
@@ -60,16 +62,16 @@ func (a *Admin) logLostUpdates(ctx context.Context, index *journalIndex, state *
 	if status, err := state.CheckUpdate(update); status != registry.UpdateNew {
 		return err
 	}
-	return a.newMeshReplayer(ctx, state).apply(update)
+	return a.NewMeshReplayer(ctx, state).Apply(update)
 }
 
 // isUpdateResolved reports whether the operator has repeated a lost update's facts, or state has all of them.
-func (a *Admin) isUpdateResolved(index *journalIndex, state *registry.State, hash updateHash) (bool, error) {
-	name := index.updateNames[hash]
-	if index.resolved[hash] || name == "" {
-		return index.resolved[hash], nil
+func (a *Admin) isUpdateResolved(index *journal.Index, state *registry.State, hash journal.UpdateHash) (bool, error) {
+	name := index.UpdateNames[hash]
+	if index.Resolved[hash] || name == "" {
+		return index.Resolved[hash], nil
 	}
-	entry, update, err := a.journal.readEntry(filepath.Join(index.directory, name))
+	entry, update, err := a.Journal.ReadEntry(filepath.Join(index.Directory, name))
 	if err != nil {
 		return false, err
 	}
@@ -78,43 +80,43 @@ func (a *Admin) isUpdateResolved(index *journalIndex, state *registry.State, has
 	return status == registry.UpdateStored, nil
 }
 
-func listBlockingHashes(skipped []skippedEntry) (hashes []registry.UpdateHash) {
+func ListBlockingHashes(skipped []SkippedEntry) (hashes []registry.UpdateHash) {
 	for _, entry := range skipped {
-		if entry.isBlocking() {
+		if entry.IsBlocking() {
 			hashes = append(hashes, entry.hash)
 		}
 	}
 	return hashes
 }
 
-func (s skippedEntry) getSiblingPath(suffix string) string {
-	return strings.TrimSuffix(s.path, journalSuffix) + suffix
+func (s SkippedEntry) getSiblingPath(suffix string) string {
+	return strings.TrimSuffix(s.path, journal.UpdateSuffix) + suffix
 }
 
-// isBlocking reports whether verdicts may lack a fact of the entry. A drain has an update of its own, and affects none.
-func (s skippedEntry) isBlocking() bool {
-	return len(s.update.Drains) == 0 && !s.isResolvedInLog && !atomicfile.IsPresent(s.getSiblingPath(resolvedSuffix))
+// IsBlocking reports whether verdicts may lack a fact of the entry. A drain has an update of its own, and affects none.
+func (s SkippedEntry) IsBlocking() bool {
+	return len(s.update.Drains) == 0 && !s.isResolvedInLog && !atomicfile.IsPresent(s.getSiblingPath(journal.ResolvedSuffix))
 }
 
 // writeFacts saves the entry as a registry file, from which the operator can repeat its facts.
-func (s skippedEntry) writeFacts() error {
+func (s SkippedEntry) writeFacts() error {
 	var content bytes.Buffer
 	if err := registryfile.Write(&content, &registry.Update{Lineage: s.update.Lineage, RevokedSigners: s.update.RevokedSigners, Seals: s.update.Seals, Prunes: s.update.Prunes}); err != nil {
 		return err
 	}
-	if path := s.getSiblingPath(factsSuffix); !atomicfile.IsPresent(path) {
+	if path := s.getSiblingPath(journal.FactsSuffix); !atomicfile.IsPresent(path) {
 		return atomicfile.WriteDurably(path, content.Bytes())
 	}
 	return nil
 }
 
-// checkSkippedResolved fails with ErrUpdateLost if one of skipped is blocking.
-func checkSkippedResolved(skipped []skippedEntry) error {
+// CheckSkippedResolved fails with ErrUpdateLost if one of skipped is blocking.
+func CheckSkippedResolved(skipped []SkippedEntry) error {
 	var failures []error
 	for _, entry := range skipped {
-		if entry.isBlocking() {
+		if entry.IsBlocking() {
 			failures = append(failures, fmt.Errorf("%w: %s; correct and apply the parents, revocations and seals in %s, then create the empty file %s; "+
-				"until then no epoch can be registered", ErrUpdateLost, entry.describe(), entry.getSiblingPath(factsSuffix), entry.getSiblingPath(resolvedSuffix)),
+				"until then no epoch can be registered", ErrUpdateLost, entry.Describe(), entry.getSiblingPath(journal.FactsSuffix), entry.getSiblingPath(journal.ResolvedSuffix)),
 				entry.writeFacts())
 		}
 	}
@@ -123,15 +125,15 @@ func checkSkippedResolved(skipped []skippedEntry) error {
 
 // checkRegistrations fails if update registers an epoch that one of skipped had registered,
 // or any epoch while one of skipped or of the log's lost updates is blocking: its members could be clones.
-func (a *Admin) checkRegistrations(state *registry.State, update *registry.Update, skipped []skippedEntry) error {
-	usedBy := map[EpochName]string{}
+func (a *Admin) checkRegistrations(state *registry.State, update *registry.Update, skipped []SkippedEntry) error {
+	usedBy := map[meshclient.EpochName]string{}
 	for _, entry := range skipped {
 		for _, committee := range entry.update.Committees {
-			usedBy[EpochName{committee.Name, committee.Epoch}] = entry.path
+			usedBy[meshclient.EpochName{Committee: committee.Name, Epoch: committee.Epoch}] = entry.path
 		}
 	}
 	for index, committee := range update.Committees {
-		if path, isUsed := usedBy[EpochName{committee.Name, committee.Epoch}]; isUsed {
+		if path, isUsed := usedBy[meshclient.EpochName{Committee: committee.Name, Epoch: committee.Epoch}]; isUsed {
 			return &registry.ItemError{Kind: registry.KindCommittee, Index: index,
 				Err: fmt.Errorf("epoch %d was in use before a rollback, according to %s; choose a new epoch", committee.Epoch, path)}
 		}
@@ -140,11 +142,11 @@ func (a *Admin) checkRegistrations(state *registry.State, update *registry.Updat
 		return nil
 	}
 	unresolved := state.ListUnresolvedUpdates()
-	if err := checkSkippedResolved(skipped); err != nil || len(unresolved) == 0 {
+	if err := CheckSkippedResolved(skipped); err != nil || len(unresolved) == 0 {
 		return err
 	}
-	hash := formatUpdateHash(unresolved[0])
+	hash := journal.FormatUpdateHash(unresolved[0])
 	return fmt.Errorf("%w: another copy of the admin directory could not replay update %s; merge that copy's journal, or repeat the update's "+
 		"parents, revocations and seals and create the empty file %s; until then no epoch can be registered",
-		ErrUpdateLost, hash, filepath.Join(a.journal.directory, fmt.Sprintf("0-0-%s%s", hash, resolvedSuffix)))
+		ErrUpdateLost, hash, filepath.Join(a.Journal.Directory, fmt.Sprintf("0-0-%s%s", hash, journal.ResolvedSuffix)))
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 )
 
@@ -11,5 +12,5 @@ func OpenOffline(meshDirectory string) (*Admin, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newAdmin(mesh, newOfflineObserver(mesh)), nil
+	return New(mesh, meshclient.NewOffline(mesh)), nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/operations/journal"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -16,30 +17,30 @@ import (
 // SaveProofs returns once the journal durably accuses the signer of each valid proof in messages. It contacts no node.
 // The proofs need not be in the log, so a log without them does not count as rolled back.
 func (a *Admin) SaveProofs(messages []*qcmeshv1.Evidence) error {
-	if a.isReader || len(messages) == 0 {
+	if a.IsReader || len(messages) == 0 {
 		return nil
 	}
-	index, err := a.journal.readIndex()
+	index, err := a.Journal.ReadIndex()
 	if err != nil {
 		return err
 	}
 	isSaved := map[certificate.PublicKey]bool{}
-	for _, name := range index.reportedFiles {
-		proofs, _ := index.readProofFile(name, formatReportedName) // A damaged file must not keep new proofs out.
+	for _, name := range index.ReportedFiles {
+		proofs, _ := index.ReadProofFile(name, journal.FormatReportedName) // A damaged file must not keep new proofs out.
 		for _, proof := range proofs {
 			isSaved[proof.PublicKey] = true
 		}
 	}
 	var added []certificate.Evidence
 	for _, message := range messages {
-		if proof, err := apiconvert.EvidenceFromProto(message); err == nil && !isSaved[proof.PublicKey] && proof.VerifyForMesh(a.Mesh()) == nil {
+		if proof, err := apiconvert.EvidenceFromProto(message); err == nil && !isSaved[proof.PublicKey] && proof.VerifyForMesh(a.GetMeshName()) == nil {
 			added, isSaved[proof.PublicKey] = append(added, *proof), true
 		}
 	}
 	if len(added) == 0 { // A concurrent command may not have synced its file's name yet.
-		return atomicfile.SyncDirectory(index.directory)
+		return atomicfile.SyncDirectory(index.Directory)
 	}
-	return index.writeProofFile(added, formatReportedName)
+	return index.WriteProofFile(added, journal.FormatReportedName)
 }
 
 // SaveRecordProofs is SaveProofs for the conflicting statements in the record of key.
@@ -55,7 +56,7 @@ func (a *Admin) SaveRecordProofs(key certificate.Key, record *qcmeshv1.GetRecord
 			return err
 		}
 		if first, isRepeated := firstStatements[publicKey]; isRepeated {
-			messages = append(messages, apiconvert.EvidenceToProto(new(certificate.NewEvidence(a.Mesh(), publicKey, key, first, statement))))
+			messages = append(messages, apiconvert.EvidenceToProto(new(certificate.NewEvidence(a.GetMeshName(), publicKey, key, first, statement))))
 		}
 		firstStatements[publicKey] = statement
 	}
@@ -63,12 +64,12 @@ func (a *Admin) SaveRecordProofs(key certificate.Key, record *qcmeshv1.GetRecord
 }
 
 // checkProofsRestored fails with ErrRolledBack if the log lacks a proof that the journal has copied from it, unless every group has been restored since.
-func (a *Admin) checkProofsRestored(index *journalIndex, state *registry.State) error {
-	saved, err := index.readProofs()
+func (a *Admin) checkProofsRestored(index *journal.Index, state *registry.State) error {
+	saved, err := index.ReadProofs()
 	if err != nil {
 		return err
 	}
-	lost := slices.DeleteFunc(listNewProofs(state, saved.proofs), func(proof *certificate.Evidence) bool { return !saved.hasSigner(*proof) })
+	lost := slices.DeleteFunc(journal.ListNewProofs(state, saved.Proofs), func(proof *certificate.Evidence) bool { return !saved.HasSigner(*proof) })
 	if len(lost) == 0 {
 		return nil
 	}
@@ -76,21 +77,21 @@ func (a *Admin) checkProofsRestored(index *journalIndex, state *registry.State) 
 	if err != nil {
 		return err
 	}
-	lost = slices.DeleteFunc(lost, func(proof *certificate.Evidence) bool { return restoreID > saved.restoreIDs[proof.PublicKey] })
+	lost = slices.DeleteFunc(lost, func(proof *certificate.Evidence) bool { return restoreID > saved.RestoreIDs[proof.PublicKey] })
 	if len(lost) > 0 {
 		return fmt.Errorf("%w: its registry log lacks the proofs against %d signers, which it has held according to %s; %s",
-			ErrRolledBack, len(lost), index.directory, rollbackAdvice)
+			journal.ErrRolledBack, len(lost), index.Directory, RollbackAdvice)
 	}
 	return nil
 }
 
 // importLostProofs repeats the proofs that a restore from another copy of the admin directory did not know.
-func (a *Admin) importLostProofs(ctx context.Context, index *journalIndex, state *registry.State) error {
-	saved, err := index.readProofs()
+func (a *Admin) importLostProofs(ctx context.Context, index *journal.Index, state *registry.State) error {
+	saved, err := index.ReadProofs()
 	if err != nil {
 		return err
 	}
-	lost := listNewProofs(state, saved.proofs)
+	lost := journal.ListNewProofs(state, saved.Proofs)
 	if len(lost) == 0 {
 		return nil
 	}
@@ -98,5 +99,5 @@ func (a *Admin) importLostProofs(ctx context.Context, index *journalIndex, state
 	if err := a.ImportEvidence(ctx, lost); err != nil {
 		return err
 	}
-	return a.syncRegistry(ctx, state)
+	return a.SyncRegistry(ctx, state)
 }

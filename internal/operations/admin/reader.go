@@ -8,6 +8,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/operations/registryexport"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
@@ -16,7 +17,7 @@ import (
 
 // OpenReader is Open for operations that sign nothing. Without an admin directory it uses the
 // client directory, which must be an auditor's or an administrator's, and keeps no journal.
-func OpenReader(ctx context.Context, meshDirectory string, options Options) (*Admin, error) {
+func OpenReader(ctx context.Context, meshDirectory string, options meshclient.Options) (*Admin, error) {
 	if meshdirectory.HasAdminDirectory(meshDirectory) {
 		return openAdminReader(ctx, meshDirectory, options, true)
 	}
@@ -28,12 +29,12 @@ func OpenReader(ctx context.Context, meshDirectory string, options Options) (*Ad
 	if err != nil {
 		return nil, err
 	}
-	mesh.AddressBook = observer.addresses
+	mesh.AddressBook = observer.Addresses
 	return newReader(mesh, observer, false), nil
 }
 
 // OpenStatusReader is OpenReader for a diagnosis, which must also work without a majority, and with any identity.
-func OpenStatusReader(ctx context.Context, meshDirectory string, options Options) (*Admin, error) {
+func OpenStatusReader(ctx context.Context, meshDirectory string, options meshclient.Options) (*Admin, error) {
 	if meshdirectory.HasAdminDirectory(meshDirectory) {
 		return openAdminReader(ctx, meshDirectory, options, false)
 	}
@@ -45,7 +46,7 @@ func OpenStatusReader(ctx context.Context, meshDirectory string, options Options
 		return newReader(mesh, observer, false), nil
 	}
 	// Only the directory of an auditor or an administrator has the genesis.
-	page, err := callAny(ctx, observer, observer.listNodes(), nodeClient.ExportRegistry, &qcmeshv1.ExportRegistryRequest{StartIndex: math.MaxUint64, Local: true})
+	page, err := meshclient.CallAny(ctx, observer, observer.ListNodes(), meshclient.NodeClient.ExportRegistry, &qcmeshv1.ExportRegistryRequest{StartIndex: math.MaxUint64, Local: true})
 	if err != nil {
 		return nil, fmt.Errorf("read the mesh's genesis: %w", err)
 	}
@@ -54,60 +55,60 @@ func OpenStatusReader(ctx context.Context, meshDirectory string, options Options
 	return newReader(mesh, observer, true), err
 }
 
-func newReader(mesh *meshdirectory.Mesh, observer *Observer, isClient bool) *Admin {
-	reader := newAdmin(mesh, observer)
-	reader.isReader, reader.isClient = true, isClient
+func newReader(mesh *meshdirectory.Mesh, observer *meshclient.Observer, isClient bool) *Admin {
+	reader := New(mesh, observer)
+	reader.IsReader, reader.isClient = true, isClient
 	return reader
 }
 
 // openAdminReader is Open that, with needsMajority, also learns the revocations which the admin directory lacks.
-func openAdminReader(ctx context.Context, meshDirectory string, options Options, needsMajority bool) (*Admin, error) {
+func openAdminReader(ctx context.Context, meshDirectory string, options meshclient.Options, needsMajority bool) (*Admin, error) {
 	admin, err := Open(meshDirectory)
 	if err != nil {
 		return nil, err
 	}
 	if admin.Options = options; needsMajority {
-		_, err = admin.learnRevocations(ctx, admin.layout.Replicas, true)
+		_, err = admin.LearnRevocations(ctx, admin.Layout.Replicas, true)
 	}
 	return admin, err
 }
 
-// useCredentials makes later calls with credentials.
-func (a *Admin) useCredentials(tlsCredentials *credentials.Credentials) {
-	a.identity = tlsCredentials.Identity()
-	a.useTLS(tlsCredentials.ClientConfig())
-	a.signKeyHolder()
+// UseCredentials makes later calls with credentials.
+func (a *Admin) UseCredentials(tlsCredentials *credentials.Credentials) {
+	a.Identity = tlsCredentials.Identity()
+	a.UseTLS(tlsCredentials.ClientConfig())
+	a.SignKeyHolder()
 }
 
-func (a *Admin) signKeyHolder() {
-	if a.mesh.Authority.PrivateKey != nil {
-		a.keyHolder = base64.StdEncoding.EncodeToString(a.mesh.Authority.Sign(&authority.KeyHolder{Name: a.identity.Name}))
+func (a *Admin) SignKeyHolder() {
+	if a.Mesh.Authority.PrivateKey != nil {
+		a.KeyHolder = base64.StdEncoding.EncodeToString(a.Mesh.Authority.Sign(&authority.KeyHolder{Name: a.Identity.Name}))
 	}
 }
 
-// useNewestAddresses is adoptAddressBook for a command that must not change the admin directory's book.
-func (a *Admin) useNewestAddresses(ctx context.Context) error {
-	_, err := a.surveyNewestAddresses(ctx)
+// UseNewestAddresses is adoptAddressBook for a command that must not change the admin directory's book.
+func (a *Admin) UseNewestAddresses(ctx context.Context) error {
+	_, err := a.SurveyNewestAddresses(ctx)
 	return err
 }
 
-// surveyNewestAddresses is useNewestAddresses, and returns the statuses of all nodes.
-func (a *Admin) surveyNewestAddresses(ctx context.Context) ([]statusReply, error) {
-	current, statuses, err := a.surveyMesh(ctx)
-	if own := a.mesh.AddressBook.Version; current.addresses.Version > own && !a.isReader {
-		a.ReportProgress("warning: the admin directory has address book version %d; using version %d from the mesh", own, current.addresses.Version)
+// SurveyNewestAddresses is UseNewestAddresses, and returns the statuses of all nodes.
+func (a *Admin) SurveyNewestAddresses(ctx context.Context) ([]meshclient.StatusReply, error) {
+	current, statuses, err := a.SurveyMesh(ctx)
+	if own := a.Mesh.AddressBook.Version; current.Addresses.Version > own && !a.IsReader {
+		a.ReportProgress("warning: the admin directory has address book version %d; using version %d from the mesh", own, current.Addresses.Version)
 	}
 	a.Observer = *current
 	return statuses, err
 }
 
-// fetchRegistryForGroups also checks that every registered group has addresses.
-func (a *Admin) fetchRegistryForGroups(ctx context.Context) (*registry.State, error) {
+// FetchRegistryForGroups also checks that every registered group has addresses.
+func (a *Admin) FetchRegistryForGroups(ctx context.Context) (*registry.State, error) {
 	state, err := a.FetchRegistry(ctx)
-	if err == nil && state.GroupCount() > a.getGroupCount() {
-		err = a.useNewestAddresses(ctx)
+	if err == nil && state.GroupCount() > a.GetGroupCount() {
+		err = a.UseNewestAddresses(ctx)
 	}
-	if groupCount := a.getGroupCount(); err == nil && state.GroupCount() > groupCount {
+	if groupCount := a.GetGroupCount(); err == nil && state.GroupCount() > groupCount {
 		return nil, fmt.Errorf("the admin directory is out of date: it has %d groups, and the registry has %d; %s",
 			groupCount, state.GroupCount(), meshdirectory.StaleAdminAdvice)
 	}

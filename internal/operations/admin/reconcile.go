@@ -16,6 +16,8 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/journal"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/rpc/hedge"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -23,47 +25,47 @@ import (
 // recentUpdatesTimeout bounds each of the two attempts of CopyRecentUpdates to reach the registry group.
 const recentUpdatesTimeout = 2 * time.Second
 
-// rollbackAdvice must hold during a restore too, because the log lacks the lost facts until its seal. A second restore would seal the new epochs.
-const rollbackAdvice = "block clients and run `qcmesh restore --all`, unless that command is already running"
+// RollbackAdvice must hold during a restore too, because the log lacks the lost facts until its seal. A second restore would seal the new epochs.
+const RollbackAdvice = "block clients and run `qcmesh restore --all`, unless that command is already running"
 
 // reconcileJournal compares index with the log in state, and adds to the journal
 // what only the log has. The caller must read index before state, or else a
 // concurrent command's confirmation would look like a rollback.
-func (a *Admin) reconcileJournal(ctx context.Context, index *journalIndex, state *registry.State) error {
-	copyErr := errors.Join(a.copyMissingUpdates(ctx, index, state), index.copyMissingProofs(state))
+func (a *Admin) reconcileJournal(ctx context.Context, index *journal.Index, state *registry.State) error {
+	copyErr := errors.Join(a.CopyMissingUpdates(ctx, index, state), index.CopyMissingProofs(state))
 	// A journal that cannot be written can still show a rollback.
-	checkErr := a.checkRollbackRestored(index, state)
-	if copyErr != nil && !errors.Is(checkErr, ErrRolledBack) {
+	checkErr := a.CheckRollbackRestored(index, state)
+	if copyErr != nil && !errors.Is(checkErr, journal.ErrRolledBack) {
 		return fmt.Errorf("complete the authority's journal: %w", copyErr)
 	}
 	if checkErr != nil {
 		return checkErr
 	}
 	// Confirming the restore first could make a crash here look like another rollback.
-	if err := index.markLost(index.listContradicted(state)); err != nil {
+	if err := index.MarkLost(index.ListContradicted(state)); err != nil {
 		return err
 	}
-	confirmedCount, restoreID := len(index.confirmed), state.GetHighestRestoreID()
+	confirmedCount, restoreID := len(index.Confirmed), state.GetHighestRestoreID()
 	for _, update := range state.ListUpdates() {
-		if err := index.addConfirmation(buildConfirmation(state, update), restoreID, update.IsValid); err != nil {
+		if err := index.AddConfirmation(journal.BuildConfirmation(state, update), restoreID, update.IsValid); err != nil {
 			return fmt.Errorf("complete the authority's journal: %w", err)
 		}
 	}
-	if len(index.confirmed) == confirmedCount {
+	if len(index.Confirmed) == confirmedCount {
 		return nil
 	}
-	return atomicfile.SyncDirectory(index.directory)
+	return atomicfile.SyncDirectory(index.Directory)
 }
 
-func (a *Admin) copyMissingUpdates(ctx context.Context, index *journalIndex, state *registry.State) error {
-	reader := &logReader{admin: a, state: state}
+func (a *Admin) CopyMissingUpdates(ctx context.Context, index *journal.Index, state *registry.State) error {
+	reader := &LogReader{Admin: a, State: state}
 	for _, update := range state.ListUpdates() {
-		if index.updateNames[formatUpdateHash(update.Hash)] != "" {
+		if index.UpdateNames[journal.FormatUpdateHash(update.Hash)] != "" {
 			continue
 		}
-		signed, indexInEntry, err := reader.fetchUpdate(ctx, update)
+		signed, indexInEntry, err := reader.FetchUpdate(ctx, update)
 		if err == nil {
-			err = index.appendIfMissing(update.LogSize-1, indexInEntry, signed)
+			err = index.AppendIfMissing(update.LogSize-1, indexInEntry, signed)
 		}
 		if err != nil {
 			return err
@@ -72,10 +74,10 @@ func (a *Admin) copyMissingUpdates(ctx context.Context, index *journalIndex, sta
 	return nil
 }
 
-// checkRollbackRestored fails with ErrRolledBack if the log contradicts a confirmation, unless every group has
+// CheckRollbackRestored fails with ErrRolledBack if the log contradicts a confirmation, unless every group has
 // been restored since. Every node holds the log, so its loss shows that any group may have lost records.
-func (a *Admin) checkRollbackRestored(index *journalIndex, state *registry.State) error {
-	contradicted := index.listContradicted(state)
+func (a *Admin) CheckRollbackRestored(index *journal.Index, state *registry.State) error {
+	contradicted := index.ListContradicted(state)
 	if len(contradicted) == 0 {
 		return a.checkProofsRestored(index, state)
 	}
@@ -83,22 +85,22 @@ func (a *Admin) checkRollbackRestored(index *journalIndex, state *registry.State
 	if err != nil {
 		return err
 	}
-	contradicted = slices.DeleteFunc(contradicted, func(marker confirmation) bool {
-		if earlierID, isKnown := index.readRestoreID(marker); isKnown {
+	contradicted = slices.DeleteFunc(contradicted, func(marker journal.Confirmation) bool {
+		if earlierID, isKnown := index.ReadRestoreID(marker); isKnown {
 			return restoreID > earlierID
 		}
-		return restoreID > 0 && (restore.stopsEarlierReleases || !index.confirmed[restore.confirmation] || marker.logSize <= restore.logSize)
+		return restoreID > 0 && (restore.stopsEarlierReleases || !index.Confirmed[restore.Confirmation] || marker.LogSize <= restore.LogSize)
 	})
 	if len(contradicted) > 0 {
 		return fmt.Errorf("%w: its registry log lacks %d updates that it has held according to %s, and it may accept a second digest for a key; %s",
-			ErrRolledBack, len(contradicted), index.directory, rollbackAdvice)
+			journal.ErrRolledBack, len(contradicted), index.Directory, RollbackAdvice)
 	}
 	return a.checkProofsRestored(index, state)
 }
 
 // meshRestore is the update that ended a restore.
 type meshRestore struct {
-	confirmation
+	journal.Confirmation
 	// stopsEarlierReleases means that those cannot read the log beyond the update. A confirmation
 	// without a restore ID is theirs, and therefore from before the restore.
 	stopsEarlierReleases bool
@@ -106,37 +108,37 @@ type meshRestore struct {
 
 // findMeshRestore returns the highest ID since which the registry group and every group that
 // existed at its restore have been restored, or 0, together with that restore.
-func (a *Admin) findMeshRestore(index *journalIndex, state *registry.State) (restore meshRestore, id uint64, err error) {
+func (a *Admin) findMeshRestore(index *journal.Index, state *registry.State) (restore meshRestore, id uint64, err error) {
 	isIncomplete := false
 	for _, logged := range state.ListUpdates() {
-		name := index.updateNames[formatUpdateHash(logged.Hash)]
-		path := filepath.Join(index.directory, name)
+		name := index.UpdateNames[journal.FormatUpdateHash(logged.Hash)]
+		path := filepath.Join(index.Directory, name)
 		isIncomplete = isIncomplete || logged.IsValid && name == ""
-		if !logged.IsValid || name == "" || isRoutineUpdateFile(path) {
+		if !logged.IsValid || name == "" || journal.IsRoutineUpdateFile(path) {
 			continue
 		}
-		entry, update, err := a.journal.readEntry(path)
+		entry, update, err := a.Journal.ReadEntry(path)
 		if err != nil {
 			return meshRestore{}, 0, err
 		}
-		lowestID := min(entry.restoreID, a.findLowestRestoreID(state, update.GroupCount))
-		if lowestID > id && slices.Contains(update.Restores, registry.Restore{ID: entry.restoreID, Group: topology.RegistryGroup}) {
-			restore, id = meshRestore{buildConfirmation(state, logged), !update.Rollback.IsEmpty()}, lowestID
+		lowestID := min(entry.RestoreID, a.FindLowestRestoreID(state, update.GroupCount))
+		if lowestID > id && slices.Contains(update.Restores, registry.Restore{ID: entry.RestoreID, Group: topology.RegistryGroup}) {
+			restore, id = meshRestore{journal.BuildConfirmation(state, logged), !update.Rollback.IsEmpty()}, lowestID
 		}
 	}
-	if lowestID := a.findLowestRestoreID(state, state.GroupCount()); isIncomplete && lowestID > id {
+	if lowestID := a.FindLowestRestoreID(state, state.GroupCount()); isIncomplete && lowestID > id {
 		return meshRestore{}, lowestID, nil // A read-only journal lacks the restore itself.
 	}
 	return restore, id, nil
 }
 
-// findLowestRestoreID returns the ID since which each of the first groupCount groups has been restored, unless it is out of use.
-func (a *Admin) findLowestRestoreID(state *registry.State, groupCount int) uint64 {
+// FindLowestRestoreID returns the ID since which each of the first groupCount groups has been restored, unless it is out of use.
+func (a *Admin) FindLowestRestoreID(state *registry.State, groupCount int) uint64 {
 	lowestID := uint64(math.MaxUint64)
 	for group := range topology.GroupID(groupCount) {
 		// This copy's address book may predate the retirement of a group that has nothing left to lose.
 		isUnused := state.IsDrained(group) && state.GetGroupUsage(group).UnprunedEpochCount == 0 && group != topology.RegistryGroup
-		if !isUnused && !a.mesh.AddressBook.IsRetired(a.layout, group) {
+		if !isUnused && !a.Mesh.AddressBook.IsRetired(a.Layout, group) {
 			lowestID = min(lowestID, state.GetRestoreID(group))
 		}
 	}
@@ -146,29 +148,29 @@ func (a *Admin) findLowestRestoreID(state *registry.State, groupCount int) uint6
 // CopyRecentUpdates completes the journal for a command that does not read the registry. It reads the
 // whole registry only if the log has an update after the last confirmation, contradicts that, or accuses other signers than the journal.
 func (a *Admin) CopyRecentUpdates(ctx context.Context) error {
-	index, err := a.journal.readIndex()
+	index, err := a.Journal.ReadIndex()
 	if err != nil {
 		return err
 	}
-	start := index.findLastCheckpoint(registry.NewState(a.mesh.Genesis).Checkpoint())
-	owners, request := a.listOwners(topology.RegistryGroup), &qcmeshv1.ReadRegistryLogRequest{StartIndex: start.Size}
-	timeout, cancel := a.startCallTimeout(ctx, recentUpdatesTimeout, owners...)
+	start := index.FindLastCheckpoint(registry.NewState(a.Mesh.Genesis).Checkpoint())
+	owners, request := a.ListOwners(topology.RegistryGroup), &qcmeshv1.ReadRegistryLogRequest{StartIndex: start.Size}
+	timeout, cancel := a.StartCallTimeout(ctx, recentUpdatesTimeout, owners...)
 	defer cancel()
-	page, _, err := hedge.CallAny(timeout, hedge.Policy{IsPermanent: isPermanent}, owners, func(ctx context.Context, id topology.NodeID) (*qcmeshv1.ReadRegistryLogResponse, error) {
-		return a.getNodeClient(id).ReadRegistryLog(ctx, request)
+	page, _, err := hedge.CallAny(timeout, hedge.Policy{IsPermanent: meshclient.IsPermanent}, owners, func(ctx context.Context, id topology.NodeID) (*qcmeshv1.ReadRegistryLogResponse, error) {
+		return a.GetNodeClient(id).ReadRegistryLog(ctx, request)
 	})
 	if err != nil {
 		a.copyUnconfirmedUpdates(ctx, index, start.Size)
 		return fmt.Errorf("the journal may lack recent updates, because no majority of the registry group answers: %w", err)
 	}
-	saved, err := index.readProofs()
+	saved, err := index.ReadProofs()
 	if err != nil {
 		return err
 	}
 	if isUnchangedSince(start, page) {
 		// A confirmation says nothing about proofs: earlier releases saved none, and a .proofs file may have been moved away.
 		// Between a restore's order and its seal, nodes serve the log but list no evidence, so this call shares the timeout.
-		if listed, err := a.FetchEvidence(timeout); err == nil && saved.hasSameSigners(listed.Evidence) {
+		if listed, err := a.FetchEvidence(timeout); err == nil && saved.HasSameSigners(listed.Evidence) {
 			return nil
 		}
 	}
@@ -191,15 +193,15 @@ func isUnchangedSince(checkpoint registry.Checkpoint, page *qcmeshv1.ReadRegistr
 }
 
 // copyUnconfirmedUpdates saves what it can from the logs of single registry owners. An unchecked log may be a rehearsal's.
-func (a *Admin) copyUnconfirmedUpdates(ctx context.Context, index *journalIndex, startIndex uint64) {
-	ctx, cancel := a.startCallTimeout(ctx, recentUpdatesTimeout, a.listOwners(topology.RegistryGroup)...)
+func (a *Admin) copyUnconfirmedUpdates(ctx context.Context, index *journal.Index, startIndex uint64) {
+	ctx, cancel := a.StartCallTimeout(ctx, recentUpdatesTimeout, a.ListOwners(topology.RegistryGroup)...)
 	defer cancel()
 	var copies sync.WaitGroup
 	var indexMutex sync.Mutex
-	for _, owner := range a.listOwners(topology.RegistryGroup) {
+	for _, owner := range a.ListOwners(topology.RegistryGroup) {
 		copies.Go(func() {
 			for entryIndex := startIndex; ; {
-				page, err := a.getNodeClient(owner).ReadRegistryLog(ctx, &qcmeshv1.ReadRegistryLogRequest{StartIndex: entryIndex, Local: true})
+				page, err := a.GetNodeClient(owner).ReadRegistryLog(ctx, &qcmeshv1.ReadRegistryLogRequest{StartIndex: entryIndex, Local: true})
 				if err != nil || len(page.Entries) == 0 || page.LogUnchecked {
 					return
 				}
@@ -216,17 +218,17 @@ func (a *Admin) copyUnconfirmedUpdates(ctx context.Context, index *journalIndex,
 	copies.Wait()
 }
 
-func (a *Admin) appendEntryUpdates(index *journalIndex, startIndex uint64, entries [][]byte) error {
+func (a *Admin) appendEntryUpdates(index *journal.Index, startIndex uint64, entries [][]byte) error {
 	for offset, encoded := range entries {
 		var entry registry.Entry
 		if err := codec.Decode(encoded, &entry); err != nil {
 			return err
 		}
 		for indexInEntry, signed := range entry.Updates {
-			if !a.hasCurrentSignature(signed) {
+			if !a.HasCurrentSignature(signed) {
 				continue
 			}
-			if err := index.appendIfMissing(startIndex+uint64(offset), indexInEntry, signed); err != nil {
+			if err := index.AppendIfMissing(startIndex+uint64(offset), indexInEntry, signed); err != nil {
 				return err
 			}
 		}
@@ -234,8 +236,8 @@ func (a *Admin) appendEntryUpdates(index *journalIndex, startIndex uint64, entri
 	return nil
 }
 
-// hasCurrentSignature is required of an update that no log vouches for. One of an earlier
+// HasCurrentSignature is required of an update that no log vouches for. One of an earlier
 // generation may be from a stolen key, and a restore would sign it with the current one.
-func (a *Admin) hasCurrentSignature(signed authority.Signed) bool {
-	return authority.GetChain(signed).CheckExtends(a.mesh.Authority.Chain) == nil
+func (a *Admin) HasCurrentSignature(signed authority.Signed) bool {
+	return authority.GetChain(signed).CheckExtends(a.Mesh.Authority.Chain) == nil
 }

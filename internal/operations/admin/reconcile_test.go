@@ -22,7 +22,7 @@ func BenchmarkReconcileJournal(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	state, update := registry.NewState(admin.mesh.Genesis), registry.Update{Committees: make([]registry.Committee, 2000)}
+	state, update := registry.NewState(admin.Mesh.Genesis), registry.Update{Committees: make([]registry.Committee, 2000)}
 	for index := range update.Committees {
 		for member := range 11 {
 			update.Committees[index].Members = append(update.Committees[index].Members, fmt.Sprintf("bank-%d/signer-%d", member, index))
@@ -32,8 +32,8 @@ func BenchmarkReconcileJournal(b *testing.B) {
 		for index := range update.Committees {
 			update.Committees[index].Name, update.Committees[index].Epoch = fmt.Sprint("committee-", index), day
 		}
-		signed := admin.mesh.Authority.Sign(&update)
-		if err := admin.journal.appendUpdate(day, 0, signed); err != nil {
+		signed := admin.Mesh.Authority.Sign(&update)
+		if err := admin.Journal.AppendUpdate(day, 0, signed); err != nil {
 			b.Fatal(err)
 		}
 		if err := state.Append(codec.Append(nil, &registry.Entry{Updates: []authority.Signed{signed}})); err != nil {
@@ -41,7 +41,7 @@ func BenchmarkReconcileJournal(b *testing.B) {
 		}
 	}
 	reconcile := func() {
-		index, err := admin.journal.readIndex()
+		index, err := admin.Journal.ReadIndex()
 		if err == nil {
 			err = admin.reconcileJournal(b.Context(), index, state)
 		}

@@ -10,6 +10,8 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/journal"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/registryfile"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -17,12 +19,12 @@ import (
 // FetchRegistry reads the registry, and completes the journal from its log. The
 // result includes every update that was stored before the call.
 func (a *Admin) FetchRegistry(ctx context.Context) (*registry.State, error) {
-	index, journalErr := a.journal.readIndex()
-	state, err := a.fetchState(ctx)
+	index, journalErr := a.Journal.ReadIndex()
+	state, err := a.FetchState(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if a.isReader {
+	if a.IsReader {
 		return state, nil
 	}
 	if journalErr == nil {
@@ -35,37 +37,37 @@ func (a *Admin) FetchRegistry(ctx context.Context) (*registry.State, error) {
 	return state, nil
 }
 
-// fetchState is FetchRegistry without the journal.
-func (a *Admin) fetchState(ctx context.Context) (*registry.State, error) {
+// FetchState is FetchRegistry without the journal.
+func (a *Admin) FetchState(ctx context.Context) (*registry.State, error) {
 	state, err := a.fetchInitialState(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return state, a.syncRegistry(ctx, state)
+	return state, a.SyncRegistry(ctx, state)
 }
 
-// checkNotRolledBack precedes an update that does not go through Apply. An entry in a
+// CheckNotRolledBack precedes an update that does not go through Apply. An entry in a
 // rolled-back log would conflict with a later disk that has survived.
-func (a *Admin) checkNotRolledBack(ctx context.Context) error {
-	index, err := a.journal.readIndex()
+func (a *Admin) CheckNotRolledBack(ctx context.Context) error {
+	index, err := a.Journal.ReadIndex()
 	if err != nil {
 		return err
 	}
-	state, err := a.fetchState(ctx)
+	state, err := a.FetchState(ctx)
 	if err != nil {
 		return err
 	}
 	return a.reconcileJournal(ctx, index, state)
 }
 
-// syncWithJournal is syncRegistry that also gives the journal and the log each
+// SyncWithJournal is SyncRegistry that also gives the journal and the log each
 // what only the other has. It returns the lost updates that conflict with the log.
-func (a *Admin) syncWithJournal(ctx context.Context, state *registry.State) ([]skippedEntry, error) {
-	index, err := a.journal.readIndex()
+func (a *Admin) SyncWithJournal(ctx context.Context, state *registry.State) ([]SkippedEntry, error) {
+	index, err := a.Journal.ReadIndex()
 	if err != nil {
 		return nil, err
 	}
-	if err := a.syncRegistry(ctx, state); err != nil {
+	if err := a.SyncRegistry(ctx, state); err != nil {
 		return nil, err
 	}
 	if err := a.reconcileJournal(ctx, index, state); err != nil {
@@ -81,14 +83,14 @@ func (a *Admin) syncWithJournal(ctx context.Context, state *registry.State) ([]s
 	return skipped, a.logLostUpdates(ctx, index, state, skipped)
 }
 
-// syncRegistry appends the entries that state lacks.
-func (a *Admin) syncRegistry(ctx context.Context, state *registry.State) error {
-	for progress := time.Tick(progressInterval); ; {
-		page, err := a.readLogPage(ctx, state.Size())
+// SyncRegistry appends the entries that state lacks.
+func (a *Admin) SyncRegistry(ctx context.Context, state *registry.State) error {
+	for progress := time.Tick(meshclient.ProgressInterval); ; {
+		page, err := a.ReadLogPage(ctx, state.Size())
 		if err != nil {
 			return err
 		}
-		if err := appendEntries(state, page.Entries); err != nil {
+		if err := AppendEntries(state, page.Entries); err != nil {
 			return err
 		}
 		local, remote := state.Checkpoint(), page.Checkpoint
@@ -108,27 +110,27 @@ func (a *Admin) syncRegistry(ctx context.Context, state *registry.State) error {
 	}
 }
 
-// readLogPage returns entries from startIndex on, after a majority read of the log unless a.logSource is set.
-func (a *Admin) readLogPage(ctx context.Context, startIndex uint64) (*qcmeshv1.ReadRegistryLogResponse, error) {
-	request, nodes := &qcmeshv1.ReadRegistryLogRequest{StartIndex: startIndex}, a.listOwners(topology.RegistryGroup)
+// ReadLogPage returns entries from startIndex on, after a majority read of the log unless a.logSource is set.
+func (a *Admin) ReadLogPage(ctx context.Context, startIndex uint64) (*qcmeshv1.ReadRegistryLogResponse, error) {
+	request, nodes := &qcmeshv1.ReadRegistryLogRequest{StartIndex: startIndex}, a.ListOwners(topology.RegistryGroup)
 	firstSlot := a.lastLogSlot.Load()
 	nodes = slices.Concat(nodes[firstSlot:], nodes[:firstSlot])
 	if a.logSource != nil {
 		request.Local, nodes = true, []topology.NodeID{*a.logSource}
 	}
-	read := nodeClient.ReadRegistryLog
+	read := meshclient.NodeClient.ReadRegistryLog
 	if a.isClient {
-		read = nodeClient.readExportedLog
+		read = meshclient.NodeClient.ReadExportedLog
 	}
-	page := fetchFirstReply(ctx, &a.Observer, nodes, read, request)
-	if page.err != nil {
-		return nil, fmt.Errorf("read the registry log: %w", page.err)
+	page := meshclient.FetchFirstReply(ctx, &a.Observer, nodes, read, request)
+	if page.Err != nil {
+		return nil, fmt.Errorf("read the registry log: %w", page.Err)
 	}
-	a.lastLogSlot.Store(int64(a.layout.Slot(page.node)))
-	return page.response, nil
+	a.lastLogSlot.Store(int64(a.Layout.Slot(page.Node)))
+	return page.Response, nil
 }
 
-func appendEntries(state *registry.State, entries [][]byte) error {
+func AppendEntries(state *registry.State, entries [][]byte) error {
 	for _, entry := range entries {
 		if err := state.Append(entry); err != nil {
 			return fmt.Errorf("decode registry log entry %d: %w", state.Size(), err)
@@ -146,14 +148,14 @@ func (a *Admin) Apply(ctx context.Context, update *registry.Update) (warnings []
 
 // ApplyAfterReview is Apply that signs update only if review, unless it is nil, accepts its effects.
 func (a *Admin) ApplyAfterReview(ctx context.Context, update *registry.Update, review func(*registryfile.Effects) error) (warnings []string, err error) {
-	if paths, err := a.journal.listPaths(journalSuffix); err == nil && len(paths) == 0 {
+	if paths, err := a.Journal.ListPaths(journal.UpdateSuffix); err == nil && len(paths) == 0 {
 		defer a.StartVouching(ctx)()
 	}
 	state, err := a.fetchRegistryForUpdate(ctx, update)
 	if err != nil {
 		return nil, err
 	}
-	if err := a.checkAuthorityCurrent(state); err != nil {
+	if err := a.CheckAuthorityCurrent(state); err != nil {
 		return nil, err
 	}
 	parts, warnings, err := registryfile.Plan(state, update, review)
@@ -164,8 +166,8 @@ func (a *Admin) ApplyAfterReview(ctx context.Context, update *registry.Update, r
 		return nil, err
 	}
 	for index, part := range parts {
-		signed := a.mesh.Authority.Sign(part)
-		if err := a.journal.appendUpdate(state.Size(), index, signed); err != nil {
+		signed := a.Mesh.Authority.Sign(part)
+		if err := a.Journal.AppendUpdate(state.Size(), index, signed); err != nil {
 			return nil, fmt.Errorf("write the authority's journal: %w", err)
 		}
 		request := &qcmeshv1.ApplyUpdateRequest{SignedUpdate: signed}
@@ -179,18 +181,18 @@ func (a *Admin) ApplyAfterReview(ctx context.Context, update *registry.Update, r
 			a.ReportProgress("Stored part %d of %d.", index+1, len(parts))
 		}
 	}
-	skipped, err := a.syncWithJournal(ctx, state)
+	skipped, err := a.SyncWithJournal(ctx, state)
 	if err != nil {
 		return nil, fmt.Errorf("the update is stored, but not confirmed in the journal (it is safe to run the command again): %w", err)
 	}
 	for _, entry := range skipped {
-		warnings = append(warnings, entry.describe())
+		warnings = append(warnings, entry.Describe())
 	}
 	return warnings, checkNotRestored(state, parts)
 }
 
-func (a *Admin) checkAuthorityCurrent(state *registry.State) error {
-	if err := a.mesh.Authority.Chain.CheckExtends(state.GetAuthorityChain()); err != nil {
+func (a *Admin) CheckAuthorityCurrent(state *registry.State) error {
+	if err := a.Mesh.Authority.Chain.CheckExtends(state.GetAuthorityChain()); err != nil {
 		return fmt.Errorf("the admin directory is out of date; use its newest copy, or finish an interrupted `qcmesh authority enroll`: %w", err)
 	}
 	return nil
@@ -214,17 +216,17 @@ func (a *Admin) fetchRegistryForUpdate(ctx context.Context, update *registry.Upd
 	if err != nil {
 		return nil, err
 	}
-	skipped, err := a.syncWithJournal(ctx, state)
+	skipped, err := a.SyncWithJournal(ctx, state)
 	if err != nil {
 		return nil, err
 	}
 	return state, a.checkRegistrations(state, update, skipped)
 }
 
-func (a *Admin) sendUpdate(ctx context.Context, signed authority.Signed) error {
+func (a *Admin) SendUpdate(ctx context.Context, signed authority.Signed) error {
 	return a.sendUpdateRequest(ctx, &qcmeshv1.ApplyUpdateRequest{SignedUpdate: signed})
 }
 
 func (a *Admin) sendUpdateRequest(ctx context.Context, request *qcmeshv1.ApplyUpdateRequest) error {
-	return callUntilStored(ctx, &a.Observer, nodeClient.ApplyUpdate, request)
+	return meshclient.CallUntilStored(ctx, &a.Observer, meshclient.NodeClient.ApplyUpdate, request)
 }

@@ -13,18 +13,18 @@ import (
 // RegistryView is the registry together with the proofs that are not in its log yet.
 type RegistryView struct {
 	*registry.State
-	isAccused map[certificate.PublicKey]bool
-	// proofs is the listing that preceded State. Each has a public key of the right length.
-	proofs []*qcmeshv1.Evidence
+	IsAccused map[certificate.PublicKey]bool
+	// Proofs is the listing that preceded State. Each has a public key of the right length.
+	Proofs []*qcmeshv1.Evidence
 }
 
 // FetchRegistryView is FetchRegistry for a report. Like FetchEvidence, it fails during
 // a restore of the registry group, when the log may still lack stored facts.
 func (a *Admin) FetchRegistryView(ctx context.Context) (*RegistryView, error) {
-	return a.fetchRegistryViewWith(ctx, a.FetchRegistry)
+	return a.FetchRegistryViewWith(ctx, a.FetchRegistry)
 }
 
-func (a *Admin) fetchRegistryViewWith(ctx context.Context, fetchState func(context.Context) (*registry.State, error)) (*RegistryView, error) {
+func (a *Admin) FetchRegistryViewWith(ctx context.Context, fetchState func(context.Context) (*registry.State, error)) (*RegistryView, error) {
 	proofs, err := a.FetchEvidence(ctx)
 	if err != nil {
 		return nil, err
@@ -41,16 +41,16 @@ func (a *Admin) fetchRegistryViewWith(ctx context.Context, fetchState func(conte
 
 // NewRegistryView takes ownership of state. proofs is an evidence listing that preceded it.
 func NewRegistryView(state *registry.State, proofs []*qcmeshv1.Evidence) (*RegistryView, error) {
-	view := &RegistryView{State: state, isAccused: map[certificate.PublicKey]bool{}, proofs: proofs}
+	view := &RegistryView{State: state, IsAccused: map[certificate.PublicKey]bool{}, Proofs: proofs}
 	for _, proof := range state.ListEvidence() {
-		view.isAccused[proof.PublicKey] = true
+		view.IsAccused[proof.PublicKey] = true
 	}
 	for _, proof := range proofs {
 		var publicKey certificate.PublicKey
 		if err := apiconvert.CopyField(publicKey[:], proof.PublicKey, "publicKey"); err != nil {
 			return nil, err
 		}
-		view.isAccused[publicKey] = true
+		view.IsAccused[publicKey] = true
 	}
 	return view, nil
 }
@@ -67,13 +67,13 @@ func ListLoggedProofs(state *registry.State) (proofs []*qcmeshv1.Evidence) {
 	return proofs
 }
 
-// selectExcluded returns the members of epoch that are accused or revoked.
-func (v *RegistryView) selectExcluded(epoch *registry.Epoch) bitset.Set {
-	return epoch.Accused | epoch.Revoked | selectMembers(epoch, v.isAccused)
+// SelectExcluded returns the members of epoch that are accused or revoked.
+func (v *RegistryView) SelectExcluded(epoch *registry.Epoch) bitset.Set {
+	return epoch.Accused | epoch.Revoked | SelectMembers(epoch, v.IsAccused)
 }
 
-// selectMembers returns the members of epoch whose keys are in isSelected.
-func selectMembers(epoch *registry.Epoch, isSelected map[certificate.PublicKey]bool) (selected bitset.Set) {
+// SelectMembers returns the members of epoch whose keys are in isSelected.
+func SelectMembers(epoch *registry.Epoch, isSelected map[certificate.PublicKey]bool) (selected bitset.Set) {
 	for index, member := range epoch.Members {
 		if isSelected[member.PublicKey] {
 			selected |= bitset.Only(index)

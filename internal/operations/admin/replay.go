@@ -10,13 +10,15 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/journal"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 )
 
 // reuseSealBatchSize keeps the definitions and seals of reused epochs within registry.MaxUpdateBytes.
 const reuseSealBatchSize = 64
 
-// skippedEntry is a journal entry that conflicts with the log.
-type skippedEntry struct {
+// SkippedEntry is a journal entry that conflicts with the log.
+type SkippedEntry struct {
 	path   string
 	hash   registry.UpdateHash
 	update *registry.Update
@@ -25,53 +27,53 @@ type skippedEntry struct {
 	isResolvedInLog bool
 }
 
-func (s skippedEntry) describe() string { return fmt.Sprintf("skipped %s: %v", s.path, s.err) }
+func (s SkippedEntry) Describe() string { return fmt.Sprintf("skipped %s: %v", s.path, s.err) }
 
-// replayer adds journal entries to a registry log: that of the mesh, or a local copy.
-type replayer struct {
-	admin *Admin
-	state *registry.State
-	// apply returns once state has the update.
-	apply func(*registry.Update) error
-	// replayedCount counts the entries that had a new fact, and pruneCount their prunes.
-	replayedCount, pruneCount int
-	warnings                  []string
-	// replayedEpochs has the epochs that the entries have registered.
-	replayedEpochs []EpochName
+// Replayer adds journal entries to a registry log: that of the mesh, or a local copy.
+type Replayer struct {
+	Admin *Admin
+	State *registry.State
+	// Apply returns once state has the update.
+	Apply func(*registry.Update) error
+	// ReplayedCount counts the entries that had a new fact, and PruneCount their prunes.
+	ReplayedCount, PruneCount int
+	Warnings                  []string
+	// ReplayedEpochs has the epochs that the entries have registered.
+	ReplayedEpochs []meshclient.EpochName
 }
 
-// newMeshReplayer writes each update to the journal first, so that a rerun knows the owners' files of it.
-func (a *Admin) newMeshReplayer(ctx context.Context, state *registry.State) *replayer {
-	return &replayer{admin: a, state: state, apply: func(update *registry.Update) error {
-		signed := a.mesh.Authority.Sign(update)
-		if err := a.journal.appendUpdate(state.Size(), 0, signed); err != nil {
+// NewMeshReplayer writes each update to the journal first, so that a rerun knows the owners' files of it.
+func (a *Admin) NewMeshReplayer(ctx context.Context, state *registry.State) *Replayer {
+	return &Replayer{Admin: a, State: state, Apply: func(update *registry.Update) error {
+		signed := a.Mesh.Authority.Sign(update)
+		if err := a.Journal.AppendUpdate(state.Size(), 0, signed); err != nil {
 			return fmt.Errorf("write the authority's journal: %w", err)
 		}
-		if err := a.sendUpdate(ctx, signed); err != nil {
+		if err := a.SendUpdate(ctx, signed); err != nil {
 			return err
 		}
-		return a.syncRegistry(ctx, state)
+		return a.SyncRegistry(ctx, state)
 	}}
 }
 
-// newLocalReplayer changes only state.
-func (a *Admin) newLocalReplayer(state *registry.State) *replayer {
-	return &replayer{admin: a, state: state, apply: func(update *registry.Update) error {
+// NewLocalReplayer changes only state.
+func (a *Admin) NewLocalReplayer(state *registry.State) *Replayer {
+	return &Replayer{Admin: a, State: state, Apply: func(update *registry.Update) error {
 		if _, err := state.CheckUpdate(update); err != nil {
 			return err
 		}
-		return state.Append(codec.Append(nil, &registry.Entry{Updates: []authority.Signed{a.mesh.Authority.Sign(update)}}))
+		return state.Append(codec.Append(nil, &registry.Entry{Updates: []authority.Signed{a.Mesh.Authority.Sign(update)}}))
 	}}
 }
 
-// drainRetiredGroups precedes the replay in a restore. A replayed epoch is placed anew,
+// DrainRetiredGroups precedes the replay in a restore. A replayed epoch is placed anew,
 // and could otherwise get a stripe on a retired group that the restored log has not drained.
-func (r *replayer) drainRetiredGroups() error {
+func (r *Replayer) DrainRetiredGroups() error {
 	update, hasUndrained := new(registry.Update), false
-	for group := range topology.GroupID(r.admin.getGroupCount()) {
+	for group := range topology.GroupID(r.Admin.GetGroupCount()) {
 		switch {
-		case r.state.IsDrained(group):
-		case r.admin.isRetired(group):
+		case r.State.IsDrained(group):
+		case r.Admin.IsRetired(group):
 			update.Drains, update.GroupCount = append(update.Drains, group), int(group)+1
 		case !hasUndrained: // One group must remain, and it may be newer than the backup.
 			hasUndrained, update.GroupCount = true, int(group)+1
@@ -80,57 +82,57 @@ func (r *replayer) drainRetiredGroups() error {
 	if len(update.Drains) == 0 {
 		return nil
 	}
-	if err := r.apply(update); err != nil {
+	if err := r.Apply(update); err != nil {
 		return fmt.Errorf("drain the retired groups: %w", err)
 	}
 	return nil
 }
 
-// replayEntries applies the facts in paths that the log lacks, and returns the invalid entries.
-func (r *replayer) replayEntries(index *journalIndex, paths []string) ([]skippedEntry, error) {
+// ReplayEntries applies the facts in paths that the log lacks, and returns the invalid entries.
+func (r *Replayer) ReplayEntries(index *journal.Index, paths []string) ([]SkippedEntry, error) {
 	// An earlier restore may have shortened the log and so disordered the names.
 	// An invalid entry is therefore tried again for as long as others succeed.
 	for {
-		var skipped []skippedEntry
+		var skipped []SkippedEntry
 		for _, path := range paths {
-			entry, update, err := r.admin.journal.readEntry(path)
+			entry, update, err := r.Admin.Journal.ReadEntry(path)
 			if err != nil {
 				return nil, err
 			}
 			if err := r.replayImpliedSeals(update); err != nil {
 				return nil, fmt.Errorf("replay the seals that the prunes of %s rely on: %w", path, err)
 			}
-			replay, omittedPruneCount := buildEntryReplay(index, r.state, entry, update)
+			replay, omittedPruneCount := buildEntryReplay(index, r.State, entry, update)
 			if update = replay; omittedPruneCount > 0 {
-				r.warnings = append(r.warnings, fmt.Sprintf("sealing %d ranges instead of pruning them, because no log is known to have applied %s", omittedPruneCount, path))
+				r.Warnings = append(r.Warnings, fmt.Sprintf("sealing %d ranges instead of pruning them, because no log is known to have applied %s", omittedPruneCount, path))
 			}
-			status, err := r.state.CheckUpdate(update)
+			status, err := r.State.CheckUpdate(update)
 			if err != nil {
-				skipped = append(skipped, skippedEntry{path, entry.hash, update, err, r.state.IsUpdateResolved(entry.hash)})
+				skipped = append(skipped, SkippedEntry{path, entry.Hash, update, err, r.State.IsUpdateResolved(entry.Hash)})
 				if err := r.replayRevocations(update); err != nil {
 					return nil, fmt.Errorf("replay the revocations of %s: %w", path, err)
 				}
 			} else if status == registry.UpdateNew {
-				if err := r.apply(update); err != nil {
+				if err := r.Apply(update); err != nil {
 					return nil, fmt.Errorf("replay %s: %w", path, err)
 				}
-				r.replayedCount++
-				r.pruneCount += len(update.Prunes)
+				r.ReplayedCount++
+				r.PruneCount += len(update.Prunes)
 				for _, committee := range update.Committees {
-					r.replayedEpochs = append(r.replayedEpochs, EpochName{committee.Name, committee.Epoch})
+					r.ReplayedEpochs = append(r.ReplayedEpochs, meshclient.EpochName{Committee: committee.Name, Epoch: committee.Epoch})
 				}
 			}
 		}
 		if len(skipped) == len(paths) {
 			return skipped, nil
 		}
-		paths = listSkippedPaths(skipped)
+		paths = ListSkippedPaths(skipped)
 	}
 }
 
-// replayImpliedSeals seals the ranges that the update lost prunes. Their seals may have come from a restore, which buildReplay omits.
+// replayImpliedSeals seals the ranges that the update lost prunes. Their seals may have come from a restore, which BuildReplay omits.
 // They get an update of their own, because lost may have the maximum size.
-func (r *replayer) replayImpliedSeals(lost *registry.Update) error {
+func (r *Replayer) replayImpliedSeals(lost *registry.Update) error {
 	if lost.Suspension.ID != 0 {
 		return nil // A separate seal would end the suspension, so buildReplay adds it.
 	}
@@ -139,30 +141,30 @@ func (r *replayer) replayImpliedSeals(lost *registry.Update) error {
 		hasSeal[seal] = true
 	}
 	seals := slices.DeleteFunc(slices.Clone(lost.Prunes), func(prune registry.Range) bool {
-		epoch := r.state.FindEpoch(prune.Committee, prune.Epoch)
+		epoch := r.State.FindEpoch(prune.Committee, prune.Epoch)
 		return hasSeal[prune] || epoch == nil || epoch.IsSealed(prune.ThroughRound)
 	})
 	if len(seals) == 0 {
 		return nil
 	}
-	return r.apply(&registry.Update{Seals: seals})
+	return r.Apply(&registry.Update{Seals: seals})
 }
 
 // replayRevocations applies those of an invalid update that depend on none of its other facts: of identities, and of declared lineage IDs.
-func (r *replayer) replayRevocations(skipped *registry.Update) error {
+func (r *Replayer) replayRevocations(skipped *registry.Update) error {
 	update := &registry.Update{Revocations: skipped.Revocations}
 	for _, id := range skipped.RevokedSigners {
-		if _, isDeclared := r.state.Lineage().FindNode(id); isDeclared {
+		if _, isDeclared := r.State.Lineage().FindNode(id); isDeclared {
 			update.RevokedSigners = append(update.RevokedSigners, id)
 		}
 	}
-	if status, _ := r.state.CheckUpdate(update); status != registry.UpdateNew {
+	if status, _ := r.State.CheckUpdate(update); status != registry.UpdateNew {
 		return nil
 	}
-	return r.apply(update)
+	return r.Apply(update)
 }
 
-func listSkippedPaths(skipped []skippedEntry) []string {
+func ListSkippedPaths(skipped []SkippedEntry) []string {
 	paths := make([]string, len(skipped))
 	for index, entry := range skipped {
 		paths[index] = entry.path
@@ -170,11 +172,11 @@ func listSkippedPaths(skipped []skippedEntry) []string {
 	return paths
 }
 
-// buildEntryReplay is buildReplay that keeps the prunes only of an update that a log has applied. The mesh
+// buildEntryReplay is BuildReplay that keeps the prunes only of an update that a log has applied. The mesh
 // may have gone on accepting in the ranges of any other. It also counts the omitted prunes that state lacks.
-func buildEntryReplay(j *journalIndex, state *registry.State, entry journalEntry, lost *registry.Update) (update *registry.Update, omittedPruneCount int) {
-	update = buildReplay(state, *lost)
-	if len(update.Prunes) == 0 || j.wasApplied(formatUpdateHash(entry.hash)) {
+func buildEntryReplay(j *journal.Index, state *registry.State, entry journal.Entry, lost *registry.Update) (update *registry.Update, omittedPruneCount int) {
+	update = BuildReplay(state, *lost)
+	if len(update.Prunes) == 0 || j.WasApplied(journal.FormatUpdateHash(entry.Hash)) {
 		return update, 0
 	}
 	for _, prune := range update.Prunes {
@@ -186,12 +188,12 @@ func buildEntryReplay(j *journalIndex, state *registry.State, entry journalEntry
 	return update, omittedPruneCount
 }
 
-// buildReplay marks the epochs that state lacks as restored, which seals them: registered again
+// BuildReplay marks the epochs that state lacks as restored, which seals them: registered again
 // without its records, an epoch could accept a second digest for a key. It omits the epochs that
 // state has, because one with another definition would make the whole update invalid. It omits
 // restores, because a log that has lost one gets a restore of every group. The journal also has
 // retention's updates that lost their suspension, so those keep that condition, and have no effect without it.
-func buildReplay(state *registry.State, update registry.Update) *registry.Update {
+func BuildReplay(state *registry.State, update registry.Update) *registry.Update {
 	if update.Suspension.ID != 0 {
 		if len(update.Prunes) > 0 {
 			update.Seals = update.Prunes // The seals that a log already had may be lost too.
@@ -211,20 +213,20 @@ func buildReplay(state *registry.State, update registry.Update) *registry.Update
 	return &update
 }
 
-// replayLost is replayEntries for the updates of markers. It first seals the epochs that a log has held, and that were registered a second time.
-func (r *replayer) replayLost(index *journalIndex, markers []confirmation) ([]skippedEntry, error) {
-	paths, err := index.listMarkedPaths(markers)
+// ReplayLost is ReplayEntries for the updates of markers. It first seals the epochs that a log has held, and that were registered a second time.
+func (r *Replayer) ReplayLost(index *journal.Index, markers []journal.Confirmation) ([]SkippedEntry, error) {
+	paths, err := index.ListMarkedPaths(markers)
 	if err != nil {
 		return nil, err
 	}
-	confirmedPaths, err := index.listMarkedPaths(slices.DeleteFunc(slices.Clone(markers), func(marker confirmation) bool { return marker.logSize == unknownLogSize }))
+	confirmedPaths, err := index.ListMarkedPaths(slices.DeleteFunc(slices.Clone(markers), func(marker journal.Confirmation) bool { return marker.LogSize == journal.UnknownLogSize }))
 	if err != nil {
 		return nil, err
 	}
 	// An earlier restore's replay is no second registration. It comes last, so that its seal hides no warning.
 	var replayed [][]registry.Committee
 	for _, path := range confirmedPaths {
-		_, lost, err := r.admin.journal.readEntry(path)
+		_, lost, err := r.Admin.Journal.ReadEntry(path)
 		if err != nil {
 			return nil, err
 		}
@@ -239,28 +241,28 @@ func (r *replayer) replayLost(index *journalIndex, markers []confirmation) ([]sk
 			return nil, err
 		}
 	}
-	return r.replayEntries(index, paths)
+	return r.ReplayEntries(index, paths)
 }
 
 // sealReusedEpochs seals those of epochs that the log has. cause completes the warning about each.
-func (r *replayer) sealReusedEpochs(epochs []registry.Committee, cause string) error {
+func (r *Replayer) sealReusedEpochs(epochs []registry.Committee, cause string) error {
 	for committees := range slices.Chunk(epochs, reuseSealBatchSize) {
-		update := r.state.BuildReuseSeal(committees)
+		update := r.State.BuildReuseSeal(committees)
 		if len(update.Seals) == 0 {
 			continue
 		}
 		for _, seal := range update.Seals {
-			r.warnings = append(r.warnings, fmt.Sprintf("sealing committee %q epoch %d, which %s; reconcile its releases, and register a new epoch", seal.Committee, seal.Epoch, cause))
+			r.Warnings = append(r.Warnings, fmt.Sprintf("sealing committee %q epoch %d, which %s; reconcile its releases, and register a new epoch", seal.Committee, seal.Epoch, cause))
 		}
-		if err := r.apply(update); err != nil {
+		if err := r.Apply(update); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// checkConsistent fails if update gives an ID, a key or an epoch another definition than state has. No log can hold both.
-func checkConsistent(state *registry.State, update *registry.Update) error {
+// CheckConsistent fails if update gives an ID, a key or an epoch another definition than state has. No log can hold both.
+func CheckConsistent(state *registry.State, update *registry.Update) error {
 	definitions := registry.Update{Lineage: slices.Clone(update.Lineage)}
 	for index := range definitions.Lineage {
 		definitions.Lineage[index].Parents = nil

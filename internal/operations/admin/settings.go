@@ -19,7 +19,7 @@ func getSettingsPath(meshDirectory string) string {
 
 // describeGenesisMismatch names the settings that can make a correct registry log fail its check, because its hash chain starts from them.
 func (a *Admin) describeGenesisMismatch(ctx context.Context) string {
-	path, local := getSettingsPath(a.mesh.Directory), a.mesh.Genesis
+	path, local := getSettingsPath(a.Mesh.Directory), a.Mesh.Genesis
 	switch remote, err := a.FetchTopology(ctx); {
 	case err == nil && remote.Mesh != local.Anchor.Mesh:
 		return fmt.Sprintf(`"mesh" in %s is %q, but the nodes have %q`, path, local.Anchor.Mesh, remote.Mesh)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -27,9 +28,9 @@ func getSnapshotID(page *qcmeshv1.ReadRegistrySnapshotResponse) snapshotID {
 	return snapshotID{page.ByteCount, string(page.Digest)}
 }
 
-// fetchInitialState returns a state from which syncRegistry has little left to replay.
+// fetchInitialState returns a state from which SyncRegistry has little left to replay.
 func (a *Admin) fetchInitialState(ctx context.Context) (*registry.State, error) {
-	page, err := a.readLogPage(ctx, 0)
+	page, err := a.ReadLogPage(ctx, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -40,8 +41,8 @@ func (a *Admin) fetchInitialState(ctx context.Context) (*registry.State, error) 
 		}
 		a.ReportProgress("Replaying the whole registry log: %v", err)
 	}
-	state := registry.NewState(a.mesh.Genesis)
-	return state, appendEntries(state, page.Entries)
+	state := registry.NewState(a.Mesh.Genesis)
+	return state, AppendEntries(state, page.Entries)
 }
 
 // fetchSnapshot returns the state in a snapshot that a majority of the registry
@@ -54,7 +55,7 @@ func (a *Admin) fetchSnapshot(ctx context.Context) (*registry.State, error) {
 		}
 		data, err := a.downloadSnapshot(ctx, id, owners)
 		if err == nil {
-			return registry.LoadSnapshot(a.mesh.Genesis, data)
+			return registry.LoadSnapshot(a.Mesh.Genesis, data)
 		}
 		if !errors.Is(err, errSnapshotReplaced) || attempt == maxSnapshotAttempts {
 			return nil, err
@@ -65,25 +66,25 @@ func (a *Admin) fetchSnapshot(ctx context.Context) (*registry.State, error) {
 // waitForAgreedSnapshot polls the registry owners, which differ while one of them
 // lacks an entry or is still writing, until a majority has the same snapshot.
 func (a *Admin) waitForAgreedSnapshot(ctx context.Context) (snapshotID, []topology.NodeID, error) {
-	ctx, cancel := a.startCallTimeout(ctx, surveyTimeout, a.listOwners(topology.RegistryGroup)...)
+	ctx, cancel := a.StartCallTimeout(ctx, meshclient.SurveyTimeout, a.ListOwners(topology.RegistryGroup)...)
 	defer cancel()
-	replies := make(chan reply[qcmeshv1.ReadRegistrySnapshotResponse])
-	for _, owner := range a.listOwners(topology.RegistryGroup) {
+	replies := make(chan meshclient.Reply[qcmeshv1.ReadRegistrySnapshotResponse])
+	for _, owner := range a.ListOwners(topology.RegistryGroup) {
 		go a.pollSnapshot(ctx, owner, replies)
 	}
 	latest := map[topology.NodeID]snapshotID{}
 	for {
 		select {
 		case result := <-replies:
-			id := getSnapshotID(result.response)
-			latest[result.node] = id
+			id := getSnapshotID(result.Response)
+			latest[result.Node] = id
 			var owners []topology.NodeID
 			for owner, other := range latest {
 				if other == id {
 					owners = append(owners, owner)
 				}
 			}
-			if len(owners) >= a.layout.Majority() && id.byteCount > 0 {
+			if len(owners) >= a.Layout.Majority() && id.byteCount > 0 {
 				return id, owners, nil
 			}
 		case <-ctx.Done():
@@ -92,14 +93,14 @@ func (a *Admin) waitForAgreedSnapshot(ctx context.Context) (snapshotID, []topolo
 	}
 }
 
-func (a *Admin) pollSnapshot(ctx context.Context, owner topology.NodeID, replies chan<- reply[qcmeshv1.ReadRegistrySnapshotResponse]) {
-	for ; ctx.Err() == nil; time.Sleep(retryInterval) {
-		header, err := a.getNodeClient(owner).ReadRegistrySnapshot(ctx, &qcmeshv1.ReadRegistrySnapshotRequest{OmitData: true})
+func (a *Admin) pollSnapshot(ctx context.Context, owner topology.NodeID, replies chan<- meshclient.Reply[qcmeshv1.ReadRegistrySnapshotResponse]) {
+	for ; ctx.Err() == nil; time.Sleep(meshclient.RetryInterval) {
+		header, err := a.GetNodeClient(owner).ReadRegistrySnapshot(ctx, &qcmeshv1.ReadRegistrySnapshotRequest{OmitData: true})
 		if err != nil {
 			continue
 		}
 		select {
-		case replies <- reply[qcmeshv1.ReadRegistrySnapshotResponse]{node: owner, response: header}:
+		case replies <- meshclient.Reply[qcmeshv1.ReadRegistrySnapshotResponse]{Node: owner, Response: header}:
 		case <-ctx.Done():
 		}
 	}
@@ -109,7 +110,7 @@ func (a *Admin) downloadSnapshot(ctx context.Context, id snapshotID, owners []to
 	data := make([]byte, 0, id.byteCount)
 	for uint64(len(data)) < id.byteCount {
 		request := &qcmeshv1.ReadRegistrySnapshotRequest{Offset: uint64(len(data))}
-		page, err := callAny(ctx, &a.Observer, owners, nodeClient.ReadRegistrySnapshot, request)
+		page, err := meshclient.CallAny(ctx, &a.Observer, owners, meshclient.NodeClient.ReadRegistrySnapshot, request)
 		if err != nil {
 			return nil, fmt.Errorf("read the registry snapshot: %w", err)
 		}

@@ -24,7 +24,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/registryexport"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -132,7 +132,7 @@ func (w *Writer) loadAddressBook() error {
 }
 
 // Update returns once the backup durably has every log entry that was chosen before the call, and every confirmed address book change.
-func (w *Writer) Update(ctx context.Context, exporter *admin.Exporter) (Progress, error) {
+func (w *Writer) Update(ctx context.Context, exporter *Exporter) (Progress, error) {
 	if _, err := w.saveLog(ctx, exporter, 0); err != nil {
 		return Progress{}, err
 	}
@@ -142,12 +142,12 @@ func (w *Writer) Update(ctx context.Context, exporter *admin.Exporter) (Progress
 
 // Follow keeps the backup current until ctx ends or a file cannot be written. It calls report, possibly
 // concurrently, once the log is current and after each change.
-func (w *Writer) Follow(ctx context.Context, meshDirectory string, options admin.Options, report func(Progress) error) error {
+func (w *Writer) Follow(ctx context.Context, meshDirectory string, options meshclient.Options, report func(Progress) error) error {
 	// A node's key can be revoked while the registry group is not ready, so the address book does not wait for the log.
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
 		isReported := false
-		return admin.PollExporter(ctx, meshDirectory, options, func(ctx context.Context, exporter *admin.Exporter) error {
+		return PollExporter(ctx, meshDirectory, options, func(ctx context.Context, exporter *Exporter) error {
 			isChanged, err := w.saveLog(ctx, exporter, refreshInterval)
 			if err != nil || isReported && !isChanged {
 				return err
@@ -157,7 +157,7 @@ func (w *Writer) Follow(ctx context.Context, meshDirectory string, options admin
 		})
 	})
 	tasks.Go(func() error {
-		return admin.PollExporter(ctx, meshDirectory, options, func(ctx context.Context, exporter *admin.Exporter) error {
+		return PollExporter(ctx, meshDirectory, options, func(ctx context.Context, exporter *Exporter) error {
 			if w.manifest.Load() == nil {
 				return nil // saveLog gets the first book.
 			}
@@ -180,7 +180,7 @@ func (w *Writer) getBook() *savedBook {
 }
 
 // saveAddressBook compares contents, because a mesh that was rolled back together with its admin directory reuses versions.
-func (w *Writer) saveAddressBook(ctx context.Context, exporter *admin.Exporter) (isChanged bool, err error) {
+func (w *Writer) saveAddressBook(ctx context.Context, exporter *Exporter) (isChanged bool, err error) {
 	saved := w.getBook()
 	signed, err := exporter.FetchAddressBook(ctx, w.genesis.Anchor, saved.signed, saved.Version)
 	if err != nil || signed == nil {
@@ -217,7 +217,7 @@ func describeLostRevocations(current, abandoned *topology.AddressBook) string {
 }
 
 // saveLog makes the mesh's log the last of the manifest. If that changes nothing else, it advances CurrentAt only beyond maxAge.
-func (w *Writer) saveLog(ctx context.Context, exporter *admin.Exporter, maxAge time.Duration) (isChanged bool, err error) {
+func (w *Writer) saveLog(ctx context.Context, exporter *Exporter, maxAge time.Duration) (isChanged bool, err error) {
 	startTime, previous := time.Now().UTC(), w.manifest.Load()
 	var logs []LogFile
 	if previous != nil {
@@ -250,7 +250,7 @@ func (w *Writer) saveLog(ctx context.Context, exporter *admin.Exporter, maxAge t
 }
 
 // fetchPage fails if the mesh is not the backup's. Before the first backup it sets w.genesis.
-func (w *Writer) fetchPage(ctx context.Context, exporter *admin.Exporter, startIndex uint64) (*qcmeshv1.ExportRegistryResponse, error) {
+func (w *Writer) fetchPage(ctx context.Context, exporter *Exporter, startIndex uint64) (*qcmeshv1.ExportRegistryResponse, error) {
 	page, err := exporter.FetchPage(ctx, startIndex)
 	if err != nil {
 		return nil, err
@@ -267,14 +267,14 @@ func (w *Writer) fetchPage(ctx context.Context, exporter *admin.Exporter, startI
 }
 
 // extendAnyLog extends the last of logs that the mesh's log continues, and returns its index, or -1.
-func (w *Writer) extendAnyLog(ctx context.Context, exporter *admin.Exporter, logs []LogFile) (extended LogFile, index int, err error) {
+func (w *Writer) extendAnyLog(ctx context.Context, exporter *Exporter, logs []LogFile) (extended LogFile, index int, err error) {
 	for index, log := range slices.Backward(logs) {
 		page, err := w.fetchPage(ctx, exporter, log.Size)
 		if err != nil || slices.Equal(page.Checkpoint.GetHeadHash(), log.HeadHash[:]) {
 			return log, index, err
 		}
 		extended, err := w.extendFile(log, func(writer *registryexport.Writer) error { return exporter.CopyEntries(ctx, page, writer, func() {}) })
-		if !errors.Is(err, admin.ErrLogChanged) {
+		if !errors.Is(err, ErrLogChanged) {
 			return extended, index, err
 		}
 	}
@@ -321,7 +321,7 @@ func finishFile(name string, file *os.File, writer *registryexport.Writer) (LogF
 }
 
 // addLog writes the whole log to a new file. It replaces no file, not even one that the manifest does not list.
-func (w *Writer) addLog(ctx context.Context, exporter *admin.Exporter) (LogFile, error) {
+func (w *Writer) addLog(ctx context.Context, exporter *Exporter) (LogFile, error) {
 	page, err := w.fetchPage(ctx, exporter, 0)
 	if err != nil {
 		return LogFile{}, err

@@ -10,7 +10,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/membership"
 	"github.com/wilhaven/qcmesh/internal/operations/registryexport"
 )
 
@@ -64,15 +64,15 @@ func readAddressBook(directory string, genesis registry.Genesis) (authority.Sign
 
 // ImportResult is the effect of Import.
 type ImportResult struct {
-	admin.ImportCounts
+	ImportCounts
 	AddressBookVersion uint64 `json:"addressBookVersion,string"`
 }
 
 // Import adds the updates and proofs of all logs to the journal of mesh, from which a restore replays them, and then
-// adopts the address book if it is newer. It contacts no node, and can be repeated. See admin.Admin.ImportLog for acceptsSuperseded.
-func (b *Backup) Import(mesh *admin.Admin, acceptsSuperseded bool) (result ImportResult, err error) {
+// adopts the address book if it is newer. It contacts no node, and can be repeated. See ImportLog for acceptsSuperseded.
+func (b *Backup) Import(mesh *membership.Manager, acceptsSuperseded bool) (result ImportResult, err error) {
 	for index, log := range b.manifest.Logs {
-		counts, err := admin.ImportLog(mesh, log.getPrefix(b.directory), b.histories[index].State, acceptsSuperseded)
+		counts, err := ImportLog(mesh.Admin, log.getPrefix(b.directory), b.histories[index].State, acceptsSuperseded)
 		if err != nil {
 			return result, err
 		}

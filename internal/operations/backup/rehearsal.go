@@ -21,6 +21,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 )
@@ -30,7 +31,7 @@ const startTimeoutPerNode = time.Second
 
 // RehearsalOptions describe a rehearsal.
 type RehearsalOptions struct {
-	admin.Options
+	meshclient.Options
 	// Directory must be missing or empty.
 	Directory string
 	// Executable is the path of the qcmesh binary.

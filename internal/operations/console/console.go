@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/reports"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 
 // Source reads a mesh. admin.Monitor implements it, and documents the methods.
 type Source interface {
-	FetchSurvey(context.Context) *admin.Survey
+	FetchSurvey(context.Context) *reports.Survey
 	FetchRegistry(context.Context) (*admin.RegistryView, error)
 }
 

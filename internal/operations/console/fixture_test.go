@@ -17,6 +17,8 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry/registrytest"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
+	"github.com/wilhaven/qcmesh/internal/operations/reports"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -35,13 +37,13 @@ var (
 // fakeSource returns its fields, and counts the calls.
 type fakeSource struct {
 	mutex       sync.Mutex
-	survey      *admin.Survey
+	survey      *reports.Survey
 	view        *admin.RegistryView
 	registryErr error
 	callCount   int
 }
 
-func (s *fakeSource) FetchSurvey(context.Context) *admin.Survey {
+func (s *fakeSource) FetchSurvey(context.Context) *reports.Survey {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.callCount++
@@ -56,18 +58,18 @@ func (s *fakeSource) FetchRegistry(context.Context) (*admin.RegistryView, error)
 }
 
 // newSurvey describes 600 nodes, elapsed after start. Group 17 has lost its majority, and group 42 is overloaded and lacks an owner.
-func newSurvey(start time.Time, elapsed time.Duration) *admin.Survey {
-	survey := &admin.Survey{
-		Mesh: "example", Counters: map[string]admin.Counters{},
-		Status: &admin.Status{NodeCount: testGroupCount * testReplicas, Registry: admin.Incomplete, RegistrySize: 1843},
+func newSurvey(start time.Time, elapsed time.Duration) *reports.Survey {
+	survey := &reports.Survey{
+		Mesh: "example", Counters: map[string]reports.Counters{},
+		Status: &meshclient.Status{NodeCount: testGroupCount * testReplicas, Registry: meshclient.Incomplete, RegistrySize: 1843},
 	}
 	for id := range topology.GroupID(testGroupCount) {
-		group := admin.GroupStatus{ID: id, Health: admin.Healthy}
+		group := meshclient.GroupStatus{ID: id, Health: meshclient.Healthy}
 		for slot := range testReplicas {
 			index := int(id)*testReplicas + slot
-			node := admin.NodeStatus{ID: topology.NodeID(index).String(), Endpoint: fmt.Sprintf("host-%d.example:7000", index/5), Site: testSites[slot%len(testSites)]}
+			node := meshclient.NodeStatus{ID: topology.NodeID(index).String(), Endpoint: fmt.Sprintf("host-%d.example:7000", index/5), Site: testSites[slot%len(testSites)]}
 			if id == 17 && slot < 3 || id == 42 && slot == 4 {
-				node.Error, group.Health = "connection refused", admin.Degraded
+				node.Error, group.Health = "connection refused", meshclient.Degraded
 			} else {
 				node.Ready, node.RegistrySize, node.FreeDiskBytes = true, survey.Status.RegistrySize, 400<<30
 				group.ReadyCount++
@@ -76,12 +78,12 @@ func newSurvey(start time.Time, elapsed time.Duration) *admin.Survey {
 				if id == 42 {
 					reasons = append(reasons, &qcmeshv1.ReasonCount{Reason: qcmeshv1.Reason_REASON_OVERLOADED, Verdict: qcmeshv1.Verdict_VERDICT_HOLD, VoteCount: uint64(elapsed.Seconds() * 200)})
 				}
-				survey.Counters[node.ID] = admin.Counters{BootID: 1, ReceivedAt: start.Add(elapsed), Reasons: reasons}
+				survey.Counters[node.ID] = reports.Counters{BootID: 1, ReceivedAt: start.Add(elapsed), Reasons: reasons}
 			}
 			group.Nodes = append(group.Nodes, node)
 		}
 		if group.ToleratedFailureCount = max(group.ReadyCount-4, 0); group.ReadyCount < 4 {
-			group.Health = admin.Unavailable
+			group.Health = meshclient.Unavailable
 		}
 		survey.Status.Groups, survey.Status.ReadyCount = append(survey.Status.Groups, group), survey.Status.ReadyCount+group.ReadyCount
 	}

@@ -7,7 +7,8 @@ import (
 	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/model/lineage"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
+	"github.com/wilhaven/qcmesh/internal/operations/reports"
 )
 
 // These bound a drawing, so that its labels stay legible and its layout quick, whatever the registry's size.
@@ -35,7 +36,7 @@ type vertex struct {
 	Status  string     `json:"status"`
 	IsFocus bool       `json:"isFocus"`
 	// EpochName is set for kindCommittee.
-	*admin.EpochName
+	*meshclient.EpochName
 }
 
 // edge leads from a parent to a child, or from a member to its epoch. It replaces a path with OmittedCount inner nodes.
@@ -108,7 +109,7 @@ func (d *drawing) addLineageEdges() {
 }
 
 // addEpoch draws an epoch with an edge from each of memberIDs, which must be drawn.
-func (d *drawing) addEpoch(name admin.EpochName, state admin.CommitteeState, memberIDs []string) {
+func (d *drawing) addEpoch(name meshclient.EpochName, state reports.CommitteeState, memberIDs []string) {
 	id := fmt.Sprintf("%s %d", name.Committee, name.Epoch)
 	d.Vertices = append(d.Vertices, vertex{ID: id, Kind: kindCommittee, Status: string(state), EpochName: &name})
 	for _, member := range memberIDs {
@@ -158,8 +159,8 @@ type lineageReport struct {
 	// Signers has the drawn descendants. The focus is among them if it has a key.
 	Signers page[string] `json:"signers"`
 	// UndrawnEpochCount counts the epochs of those signers that Drawing lacks.
-	UndrawnEpochCount int                     `json:"undrawnEpochCount"`
-	Epochs            page[admin.SignerEpoch] `json:"epochs"`
+	UndrawnEpochCount int                       `json:"undrawnEpochCount"`
+	Epochs            page[reports.SignerEpoch] `json:"epochs"`
 	// EndangeredEpochCount counts the active epochs that a revocation of the focus would disable.
 	EndangeredEpochCount int `json:"endangeredEpochCount"`
 	ProofCount           int `json:"proofCount"`
@@ -169,7 +170,7 @@ type lineageReport struct {
 func (x *registryIndex) describeLineage(name string, signerOffset, epochOffset int) (*lineageReport, error) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	signer, err := admin.DescribeSigner(x.view, name)
+	signer, err := reports.DescribeSigner(x.view, name)
 	if err != nil {
 		return nil, err
 	}
@@ -184,12 +185,12 @@ func (x *registryIndex) describeLineage(name string, signerOffset, epochOffset i
 	}
 	result.addLineageEdges()
 
-	slices.SortFunc(signer.Epochs, func(a, b admin.SignerEpoch) int {
+	slices.SortFunc(signer.Epochs, func(a, b reports.SignerEpoch) int {
 		return cmp.Or(cmp.Compare(committeeRanks[a.State], committeeRanks[b.State]), cmp.Compare(a.WeightIfRevoked-a.Threshold, b.WeightIfRevoked-b.Threshold),
 			cmp.Compare(a.Committee, b.Committee), cmp.Compare(b.Epoch, a.Epoch))
 	})
 	for _, epoch := range signer.Epochs {
-		if epoch.State == admin.CommitteeActive && epoch.WeightIfRevoked < epoch.Threshold {
+		if epoch.State == reports.CommitteeActive && epoch.WeightIfRevoked < epoch.Threshold {
 			report.EndangeredEpochCount++
 		}
 	}
@@ -198,11 +199,11 @@ func (x *registryIndex) describeLineage(name string, signerOffset, epochOffset i
 }
 
 // addEpochs draws the first of epochs for each of signerIDs, so that no member appears to have none, and then others up to maxDrawnEpochs.
-func (d *drawing) addEpochs(epochs []admin.SignerEpoch, signerIDs []string) (undrawnCount int) {
-	listDrawnMembers := func(epoch admin.SignerEpoch) []string {
+func (d *drawing) addEpochs(epochs []reports.SignerEpoch, signerIDs []string) (undrawnCount int) {
+	listDrawnMembers := func(epoch reports.SignerEpoch) []string {
 		return slices.DeleteFunc(listMemberIDs(epoch.Members), func(id string) bool { return !slices.Contains(signerIDs, id) })
 	}
-	var first, others []admin.SignerEpoch
+	var first, others []reports.SignerEpoch
 	hasEpoch := map[string]bool{}
 	for _, epoch := range epochs {
 		memberIDs := listDrawnMembers(epoch)
@@ -241,7 +242,7 @@ func (d *drawing) addDescendants(focus lineage.Node, offset int) page[string] {
 	rows, tree := d.index.nodes, searchBreadthFirst(focus, d.index.view.Lineage().Children)
 	signers := slices.DeleteFunc(slices.Clone(tree.nodes), func(node lineage.Node) bool { return rows[node].PublicKey == "" })
 	getRank := func(node lineage.Node) int {
-		if node == focus || rows[node].Status != admin.LineageActive {
+		if node == focus || rows[node].Status != reports.LineageActive {
 			return 0
 		}
 		return 1
@@ -260,7 +261,7 @@ func (d *drawing) addDescendants(focus lineage.Node, offset int) page[string] {
 	return drawn
 }
 
-func listMemberIDs(members []admin.Member) []string {
+func listMemberIDs(members []reports.Member) []string {
 	ids := make([]string, len(members))
 	for index, member := range members {
 		ids[index] = member.ID
@@ -269,15 +270,15 @@ func listMemberIDs(members []admin.Member) []string {
 }
 
 type committeeReport struct {
-	Drawing   *drawing        `json:"drawing"`
-	Committee admin.Committee `json:"committee"`
+	Drawing   *drawing          `json:"drawing"`
+	Committee reports.Committee `json:"committee"`
 }
 
 // describeCommittee draws an epoch, its members, their parents, and each ancestor that makes a member not count.
-func (x *registryIndex) describeCommittee(name admin.EpochName) (*committeeReport, error) {
+func (x *registryIndex) describeCommittee(name meshclient.EpochName) (*committeeReport, error) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	committee, err := admin.DescribeEpoch(x.view, name)
+	committee, err := reports.DescribeEpoch(x.view, name)
 	if err != nil {
 		return nil, err
 	}
@@ -294,7 +295,7 @@ func (x *registryIndex) describeCommittee(name admin.EpochName) (*committeeRepor
 	}
 	for index, member := range members {
 		result.addNode(member)
-		if status := committee.Members[index].Status; x.nodes[member].Status == admin.LineageActive {
+		if status := committee.Members[index].Status; x.nodes[member].Status == reports.LineageActive {
 			result.Vertices[slices.Index(result.nodes, member)].Status = status
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/registry/registrytest"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
@@ -125,7 +126,7 @@ func TestDrawingsOfRandomLineagesAreTrueAndTheirPagesHaveEverySigner(t *testing.
 		}
 		view := newView(t, update, &registry.Update{RevokedSigners: []string{formatID(random.IntN(nodeCount))}})
 		index := newRegistryIndex(view)
-		committee, err := index.describeCommittee(admin.EpochName{Committee: "random", Epoch: 1})
+		committee, err := index.describeCommittee(meshclient.EpochName{Committee: "random", Epoch: 1})
 		require.NoError(t, err)
 		requireTrueDrawing(t, view, committee.Drawing)
 		for _, declaration := range update.Lineage {

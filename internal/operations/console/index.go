@@ -8,6 +8,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/model/lineage"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/reports"
 )
 
 // pageSize is the number of rows in a page of a table.
@@ -64,12 +65,12 @@ func (t *table[Row]) search(query tableQuery) page[Row] {
 
 // lineageRow describes a signer, or an ancestor without a key.
 type lineageRow struct {
-	ID          string              `json:"id"`
-	PublicKey   string              `json:"publicKey,omitempty"`
-	Status      admin.LineageStatus `json:"status"`
-	RevokedID   string              `json:"revokedId,omitempty"`
-	ParentCount int                 `json:"parentCount"`
-	ChildCount  int                 `json:"childCount"`
+	ID          string                `json:"id"`
+	PublicKey   string                `json:"publicKey,omitempty"`
+	Status      reports.LineageStatus `json:"status"`
+	RevokedID   string                `json:"revokedId,omitempty"`
+	ParentCount int                   `json:"parentCount"`
+	ChildCount  int                   `json:"childCount"`
 }
 
 type registryCounts struct {
@@ -91,8 +92,8 @@ type registryIndex struct {
 	counts registryCounts
 	// nodes is indexed by lineage.Node.
 	nodes                []lineageRow
-	committees           table[admin.Committee]
-	proofs               table[admin.SignerProof]
+	committees           table[reports.Committee]
+	proofs               table[reports.SignerProof]
 	lineage, revocations table[*lineageRow]
 }
 
@@ -100,7 +101,7 @@ func newRegistryIndex(view *admin.RegistryView) *registryIndex {
 	index := &registryIndex{view: view}
 	index.addCommittees()
 	index.addLineage()
-	for _, proof := range slices.Backward(admin.DescribeProofs(view)) {
+	for _, proof := range slices.Backward(reports.DescribeProofs(view)) {
 		index.proofs.addRow(proof, "", proof.Signer, proof.Committee)
 	}
 	index.counts.ProofCount = len(index.proofs.rows)
@@ -108,14 +109,14 @@ func newRegistryIndex(view *admin.RegistryView) *registryIndex {
 }
 
 // committeeRanks orders epochs by their need for attention.
-var committeeRanks = map[admin.CommitteeState]int{admin.CommitteeDisabled: 0, admin.CommitteeActive: 1, admin.CommitteeSealed: 2}
+var committeeRanks = map[reports.CommitteeState]int{reports.CommitteeDisabled: 0, reports.CommitteeActive: 1, reports.CommitteeSealed: 2}
 
 func (x *registryIndex) addCommittees() {
-	list, _ := admin.DescribeCommittees(x.view, "") // It fails only for a name.
-	slices.SortStableFunc(list.Committees, func(a, b admin.Committee) int { return cmp.Compare(committeeRanks[a.State], committeeRanks[b.State]) })
+	list, _ := reports.DescribeCommittees(x.view, "") // It fails only for a name.
+	slices.SortStableFunc(list.Committees, func(a, b reports.Committee) int { return cmp.Compare(committeeRanks[a.State], committeeRanks[b.State]) })
 	for _, committee := range list.Committees {
 		x.committees.addRow(committee, string(committee.State), append(listMemberIDs(committee.Members), committee.Committee)...)
-		if committee.State == admin.CommitteeDisabled {
+		if committee.State == reports.CommitteeDisabled {
 			x.counts.DisabledEpochCount++
 		}
 	}
@@ -127,7 +128,7 @@ func (x *registryIndex) addLineage() {
 	x.nodes, x.counts.SignerCount = make([]lineageRow, graph.NodeCount()), graph.SignerCount()
 	rows := make([]*lineageRow, len(x.nodes))
 	for node := range lineage.Node(len(x.nodes)) {
-		described := admin.DescribeLineageNode(x.view, node)
+		described := reports.DescribeLineageNode(x.view, node)
 		x.nodes[node], rows[node] = lineageRow{described.ID, described.PublicKey, described.Status, described.RevokedID, len(described.Parents), 0}, &x.nodes[node]
 		for range graph.Children(node) {
 			x.nodes[node].ChildCount++

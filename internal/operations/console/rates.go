@@ -8,7 +8,8 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
+	"github.com/wilhaven/qcmesh/internal/operations/reports"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -53,9 +54,9 @@ type holdRate struct {
 
 // meshSnapshot is immutable.
 type meshSnapshot struct {
-	survey    *admin.Survey
-	UpdatedAt time.Time     `json:"updatedAt"`
-	Status    *admin.Status `json:"status"`
+	survey    *reports.Survey
+	UpdatedAt time.Time          `json:"updatedAt"`
+	Status    *meshclient.Status `json:"status"`
 	// Total is nil, and GroupRates lacks a group, unless one of its nodes has answered two successive surveys.
 	Total      *rates                      `json:"total"`
 	GroupRates map[topology.GroupID]*rates `json:"groupRates"`
@@ -71,7 +72,7 @@ type reasonRate struct {
 }
 
 // computeNodeRates reports false unless both counters are of one process.
-func computeNodeRates(earlier, later admin.Counters) (result []reasonRate, isKnown bool) {
+func computeNodeRates(earlier, later reports.Counters) (result []reasonRate, isKnown bool) {
 	seconds := later.ReceivedAt.Sub(earlier.ReceivedAt).Seconds()
 	if earlier.ReceivedAt.IsZero() || seconds <= 0 || earlier.BootID != later.BootID {
 		return nil, false
@@ -93,7 +94,7 @@ func computeNodeRates(earlier, later admin.Counters) (result []reasonRate, isKno
 }
 
 // newMeshSnapshot derives the rates from previous, which may be nil.
-func newMeshSnapshot(previous *meshSnapshot, survey *admin.Survey, now time.Time) *meshSnapshot {
+func newMeshSnapshot(previous *meshSnapshot, survey *reports.Survey, now time.Time) *meshSnapshot {
 	snapshot := &meshSnapshot{survey: survey, UpdatedAt: now, Status: survey.Status, GroupRates: map[topology.GroupID]*rates{}, Holds: []*holdRate{}, History: []sample{}}
 	if previous == nil {
 		return snapshot

@@ -16,7 +16,8 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/endpoint"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
+	"github.com/wilhaven/qcmesh/internal/operations/reports"
 )
 
 //go:embed web
@@ -108,8 +109,8 @@ func (c *Console) newRoutes() http.Handler {
 		}
 		return nil, errNoData
 	}))
-	mux.Handle("GET /api/committees", newTableHandler(c, func(x *registryIndex) *table[admin.Committee] { return &x.committees }))
-	mux.Handle("GET /api/proofs", newTableHandler(c, func(x *registryIndex) *table[admin.SignerProof] { return &x.proofs }))
+	mux.Handle("GET /api/committees", newTableHandler(c, func(x *registryIndex) *table[reports.Committee] { return &x.committees }))
+	mux.Handle("GET /api/proofs", newTableHandler(c, func(x *registryIndex) *table[reports.SignerProof] { return &x.proofs }))
 	mux.Handle("GET /api/revocations", newTableHandler(c, func(x *registryIndex) *table[*lineageRow] { return &x.revocations }))
 	mux.Handle("GET /api/lineage", newTableHandler(c, func(x *registryIndex) *table[*lineageRow] { return &x.lineage }))
 	mux.Handle("GET /api/signer", c.newRegistryHandler(func(index *registryIndex, query url.Values) (any, error) {
@@ -125,7 +126,7 @@ func (c *Console) newRoutes() http.Handler {
 		if err != nil {
 			return nil, fmt.Errorf("%w: epoch is %q, expected an unsigned integer", errBadRequest, query.Get("epoch"))
 		}
-		return index.describeCommittee(admin.EpochName{Committee: query.Get("name"), Epoch: epoch})
+		return index.describeCommittee(meshclient.EpochName{Committee: query.Get("name"), Epoch: epoch})
 	}))
 	return mux
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/reports"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
@@ -94,7 +95,7 @@ func TestRegistryOutageKeepsTheLastDataAndMarksItStale(t *testing.T) {
 	server.source.view, server.source.registryErr = nil, errors.New("no majority")
 	server.pollRegistry(t.Context())
 	require.Equal(t, "freshness", fetchJSON[summary](server, "summary").Registry, freshness{true, before.Registry.UpdatedAt, true, "no majority"})
-	require.Equal(t, "committee count", fetchJSON[page[admin.Committee]](server, "committees").Total, 1)
+	require.Equal(t, "committee count", fetchJSON[page[reports.Committee]](server, "committees").Total, 1)
 }
 
 // blockingSource answers only the first read of the registry.

@@ -81,7 +81,7 @@ func Run(ctx context.Context, executable string, output io.Writer) ([]Step, erro
 		{"A restart from an old disk: the verifier recovers before it answers", "chf-retail", "", r.showOldDisk},
 	} {
 		fmt.Fprintf(output, "\n%d. %s.\n", index+1, scenario.title)
-		committee := NewCommittee(r.authority.Mesh(), scenario.committee)
+		committee := NewCommittee(r.authority.GetMeshName(), scenario.committee)
 		committee.Parent = scenario.parent
 		if _, err := r.authority.Apply(ctx, committee.BuildUpdate()); err != nil {
 			return nil, err

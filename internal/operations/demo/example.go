@@ -37,7 +37,7 @@ func InstallExample(ctx context.Context, meshDirectory string) (*Example, error)
 		return nil, err
 	}
 	defer authority.Close()
-	committee := NewCommittee(authority.Mesh(), "example")
+	committee := NewCommittee(authority.GetMeshName(), "example")
 	directory := filepath.Join(meshDirectory, committee.Name)
 	if err := committee.loadOrSaveKeys(directory); err != nil {
 		return nil, err

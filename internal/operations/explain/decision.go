@@ -12,14 +12,14 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/model/verdict"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/reports"
 )
 
 // evaluation explains a certificate of a registered epoch.
 type evaluation struct {
 	*Explanation
 	signed   *certificate.Certificate
-	view     *admin.KeyView
+	view     *reports.KeyView
 	facts    verdict.Facts
 	decision verdict.Decision
 	// chosen has, by member index, the position of the member's first valid signature, or else of its first.
@@ -32,7 +32,7 @@ type evaluation struct {
 	isMarked bool
 }
 
-func newEvaluation(e *Explanation, signed *certificate.Certificate, view *admin.KeyView) *evaluation {
+func newEvaluation(e *Explanation, signed *certificate.Certificate, view *reports.KeyView) *evaluation {
 	epoch := view.Epoch
 	v := &evaluation{Explanation: e, signed: signed, view: view, facts: verdict.Facts{Epoch: epoch, Relations: view.Log.State.Resolve(epoch), Round: signed.Round}}
 	v.checkSignatures()

@@ -9,7 +9,8 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
+	"github.com/wilhaven/qcmesh/internal/operations/reports"
 )
 
 // maxListedNames bounds a list of committees or epochs in a sentence.
@@ -17,7 +18,7 @@ const maxListedNames = 5
 
 // Explanation is a prediction. Unlike a verdict, it permits no payment.
 type Explanation struct {
-	admin.EpochName
+	meshclient.EpochName
 	Round           uint64 `json:"round,string"`
 	ExpectedVerdict string `json:"expectedVerdict"`
 	ExpectedReason  string `json:"expectedReason"`
@@ -54,11 +55,11 @@ func (e *Explanation) addStep(text string, arguments ...string) {
 }
 
 // ExplainCertificate explains signed, which must be well-formed, by the view of its key.
-func ExplainCertificate(signed *certificate.Certificate, view *admin.KeyView) *Explanation {
-	e := &Explanation{EpochName: admin.EpochName{Committee: signed.Committee, Epoch: signed.Epoch}, Round: signed.Round}
+func ExplainCertificate(signed *certificate.Certificate, view *reports.KeyView) *Explanation {
+	e := &Explanation{EpochName: meshclient.EpochName{Committee: signed.Committee, Epoch: signed.Epoch}, Round: signed.Round}
 	e.setVerdict(certificate.VerdictHold, certificate.ReasonNoMajority)
 	switch {
-	case view.Status.Registry == admin.SplitView:
+	case view.Status.Registry == meshclient.SplitView:
 		e.addFinding("Two nodes have different registry logs. A node that has seen such a split view holds every request.")
 		e.addStep(`Find those nodes, and follow "Split view" in docs/failures.md.`, "status")
 	case view.Log.State == nil:
@@ -78,7 +79,7 @@ func ExplainCertificate(signed *certificate.Certificate, view *admin.KeyView) *E
 	return e
 }
 
-func (e *Explanation) explainUnknownEpoch(view *admin.KeyView) {
+func (e *Explanation) explainUnknownEpoch(view *reports.KeyView) {
 	e.setVerdict(certificate.VerdictHold, certificate.ReasonUnknownCommittee)
 	state := view.Log.State
 	if numbers := state.ListEpochNumbers(e.Committee); len(numbers) > 0 {
@@ -95,7 +96,7 @@ func (e *Explanation) explainUnknownEpoch(view *admin.KeyView) {
 }
 
 // explainOutage describes a group of which no majority answers.
-func (e *Explanation) explainOutage(status *admin.Status, id topology.GroupID) {
+func (e *Explanation) explainOutage(status *meshclient.Status, id topology.GroupID) {
 	group := status.FindGroup(id)
 	if group == nil {
 		e.addFinding("The address book lacks group %d.", id)
@@ -104,7 +105,7 @@ func (e *Explanation) explainOutage(status *admin.Status, id topology.GroupID) {
 	}
 	majority := topology.Layout{Replicas: len(group.Nodes)}.Majority()
 	e.addFinding("Group %d has %d ready owners of %d, and needs %d.", id, group.ReadyCount, len(group.Nodes), majority)
-	if group.Health != admin.Unavailable {
+	if group.Health != meshclient.Unavailable {
 		e.addFinding("They do not complete a read, so they may be cut off from each other.")
 	}
 	var down []string

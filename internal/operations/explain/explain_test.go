@@ -11,6 +11,8 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry/registrytest"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
+	"github.com/wilhaven/qcmesh/internal/operations/reports"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -20,7 +22,7 @@ type scenario struct {
 	log       *registrytest.Log
 	committee *demo.Committee
 	signed    *certificate.Certificate
-	view      *admin.KeyView
+	view      *reports.KeyView
 }
 
 func (s *scenario) recordOtherDigest(start, end int) {
@@ -38,12 +40,12 @@ func TestExplanationOfRareStates(t *testing.T) {
 		expectedReason certificate.Reason
 		expectedText   string
 	}{
-		"split view": {func(s *scenario) { s.view.Status.Registry = admin.SplitView }, certificate.ReasonNoMajority, "different registry logs"},
+		"split view": {func(s *scenario) { s.view.Status.Registry = meshclient.SplitView }, certificate.ReasonNoMajority, "different registry logs"},
 		"suspension": {func(s *scenario) {
 			s.log.Apply(&registry.Update{Suspension: registry.Suspension{ID: 1, Epochs: wholeEpoch}})
 		}, certificate.ReasonNoMajority, "has suspended this epoch"},
 		"cold start": {func(s *scenario) {
-			s.view.Record, s.view.Status.Groups[0].Health, s.view.Status.Groups[0].Advice = nil, admin.Unavailable, "run resume"
+			s.view.Record, s.view.Status.Groups[0].Health, s.view.Status.Groups[0].Advice = nil, meshclient.Unavailable, "run resume"
 		}, certificate.ReasonNoMajority, "Group 0 waits for an operator: run resume"},
 		"recent partition": {func(s *scenario) { s.view.Record, s.view.RecordError = nil, errors.New("timeout") }, certificate.ReasonNoMajority, "Look for a partition"},
 		"connection limit": {func(s *scenario) { s.view.Status.Groups[0].Nodes[0].ConnectionRefusal = "no memory" }, certificate.ReasonQuorumMet, "has refused a client"},
@@ -71,9 +73,9 @@ func TestExplanationOfRareStates(t *testing.T) {
 			s := &scenario{log: registrytest.NewLog(t, 1), committee: demo.NewCommittee(registrytest.Mesh, "eur")}
 			s.log.Apply(s.committee.BuildUpdate())
 			s.signed = s.committee.SignRelease(1, "release", 0, demo.Threshold)
-			s.view = &admin.KeyView{
+			s.view = &reports.KeyView{
 				Mesh: registrytest.Mesh, Log: admin.AvailableLog{State: s.log.State}, Epoch: s.log.FindEpoch("eur", 1), Record: new(qcmeshv1.GetRecordResponse),
-				Status: &admin.Status{Groups: []admin.GroupStatus{{Health: admin.Healthy, Nodes: []admin.NodeStatus{{ID: "node-0", Ready: true}}}}},
+				Status: &meshclient.Status{Groups: []meshclient.GroupStatus{{Health: meshclient.Healthy, Nodes: []meshclient.NodeStatus{{ID: "node-0", Ready: true}}}}},
 			}
 			test.change(s)
 			explanation := ExplainCertificate(s.signed, s.view)

@@ -14,6 +14,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/rpc/router"
@@ -47,7 +48,7 @@ func Prepare(ctx context.Context, meshDirectory string, config Config, progress 
 	clientConfig.Coordinated, clientConfig.DisablePrecheck = config.Coordinated, config.DisablePrecheck
 	run := &Run{progress: progress, administrator: administrator, endpoints: clientConfig.Endpoints}
 	fmt.Fprintf(progress, "Signing %d certificates\n", config.countPerShard(config.Rate, config.WarmUp+config.Duration))
-	run.Workload, err = newWorkloadWithSecret(administrator.Mesh(), administrator.DeriveSecret("load signers"), config)
+	run.Workload, err = newWorkloadWithSecret(administrator.GetMeshName(), administrator.DeriveSecret("load signers"), config)
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +106,7 @@ func (r *Run) waitForPlacements(ctx context.Context, committees []history.Commit
 func (r *Run) fetchTopology(ctx context.Context, endpoint string, committees []history.Committee) error {
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
-	placements := make(map[admin.EpochName]topology.Stripes)
+	placements := make(map[meshclient.EpochName]topology.Stripes)
 	// The first call skips an old mesh's history. A later one reads what was registered since.
 	request := &qcmeshv1.GetTopologyRequest{PlacementOffset: r.epochCount, CurrentOnly: r.stripes == nil}
 	var response *qcmeshv1.GetTopologyResponse
@@ -116,7 +117,7 @@ func (r *Run) fetchTopology(ctx context.Context, endpoint string, committees []h
 			return err
 		}
 		for _, placement := range response.Placements {
-			name := admin.EpochName{Committee: placement.Committee, Epoch: placement.Epoch}
+			name := meshclient.EpochName{Committee: placement.Committee, Epoch: placement.Epoch}
 			for _, group := range placement.Groups {
 				placements[name] = append(placements[name], topology.GroupID(group))
 			}
@@ -124,7 +125,7 @@ func (r *Run) fetchTopology(ctx context.Context, endpoint string, committees []h
 	}
 	stripes := make([]topology.Stripes, len(committees))
 	for index, committee := range committees {
-		stripes[index] = placements[admin.EpochName{Committee: committee.Name, Epoch: committee.Epoch}]
+		stripes[index] = placements[meshclient.EpochName{Committee: committee.Name, Epoch: committee.Epoch}]
 		if stripes[index] == nil {
 			return fmt.Errorf("%s does not know committee %q epoch %d", endpoint, committee.Name, committee.Epoch)
 		}

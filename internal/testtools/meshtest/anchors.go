@@ -9,8 +9,10 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/membership"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/restore"
 )
 
 const resumeTimeout = 10 * time.Second
@@ -91,10 +93,10 @@ func (m *Mesh) backUp(ids []topology.NodeID, listDirectories func(topology.NodeI
 // the command, because a node that a loaded machine has paused needs a new statement.
 func (m *Mesh) Resume() {
 	m.t.Helper()
-	authority := m.OpenAdmin()
+	authority := restore.New(membership.New(m.OpenAdmin()))
 	authority.Timeout = resumeTimeout
 	WaitUntil(m.t, func() error {
-		_, resumeErr := authority.Resume(m.t.Context(), nil, func(*admin.Resumption) error { return nil })
+		_, resumeErr := authority.Resume(m.t.Context(), nil, func(*restore.Resumption) error { return nil })
 		for _, process := range m.ListProcesses() {
 			if err := process.CheckReady(m.t.Context()); err != nil && !process.HasExited() {
 				return errors.Join(resumeErr, err)
@@ -105,11 +107,11 @@ func (m *Mesh) Resume() {
 }
 
 // WaitForStatus waits until each of the nodes answers with a status that matches.
-func (m *Mesh) WaitForStatus(matches func(admin.NodeStatus) bool, ids ...topology.NodeID) {
+func (m *Mesh) WaitForStatus(matches func(meshclient.NodeStatus) bool, ids ...topology.NodeID) {
 	m.t.Helper()
-	authority := m.OpenAdmin()
+	authority := restore.New(membership.New(m.OpenAdmin()))
 	WaitUntil(m.t, func() error {
-		statuses := map[string]admin.NodeStatus{}
+		statuses := map[string]meshclient.NodeStatus{}
 		for _, group := range authority.FetchStatus(m.t.Context()).Groups {
 			for _, node := range group.Nodes {
 				statuses[node.ID] = node

@@ -1,0 +1,148 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+// Growth describes a mesh whose groups have six owners.
+type Growth struct {
+	Replicas int `json:"replicas"`
+	// Nodes are the added owners.
+	Nodes    []Node   `json:"nodes"`
+	Warnings []string `json:"warnings,omitempty"`
+}
+
+// GrowGroups extends every group from five owners to six. The address book has the step that it has reached, so a
+// later call continues an interrupted one. It signs each step only once every node has completed the previous one.
+func (a *Manager) GrowGroups(ctx context.Context, hosts []meshdirectory.Host) (*Growth, error) {
+	if replicas := a.Mesh.Genesis.Replicas; replicas != topology.GrowableReplicas {
+		return nil, fmt.Errorf("the mesh was created with groups of %d, and only groups of %d can grow", replicas, topology.GrowableReplicas)
+	}
+	statuses, err := a.FetchStatusesForChange(ctx)
+	if err != nil {
+		return nil, err
+	}
+	book := &a.Mesh.AddressBook
+	if book.Growth == topology.GrowthNone {
+		err = a.Mesh.BeginGrowth(hosts)
+	} else if book.Growth.IsUnfinished() {
+		err = a.Mesh.CheckGrowthHosts(hosts)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for {
+		a.UseOwnAddressBook()
+		if _, err := a.commitAddressBook(ctx, statuses); err != nil {
+			return nil, err
+		}
+		a.ReportProgress("Step %d of %d: %s", book.Growth, topology.GrowthComplete, a.describeGrowthStep())
+		if err := a.waitForGrowthStep(ctx); err != nil {
+			return nil, fmt.Errorf("the growth has stopped at step %d of %d, which is safe; run this command again to continue: %w", book.Growth, topology.GrowthComplete, err)
+		}
+		if book.Growth == topology.GrowthComplete {
+			return a.describeGrowth(), nil
+		}
+		if book.Growth >= topology.GrowthCounted {
+			if err := a.certifyGrowth(); err != nil {
+				return nil, err
+			}
+		}
+		if statuses, err = a.fetchStatusesForGrowth(ctx); err != nil {
+			return nil, err
+		}
+		if err := a.Mesh.AdvanceGrowth(); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// fetchStatusesForGrowth also asks the added owners, which count in the quorum of the next step.
+func (a *Manager) fetchStatusesForGrowth(ctx context.Context) ([]meshclient.StatusReply, error) {
+	return a.WaitForQuorum(ctx, func(ctx context.Context) ([]meshclient.StatusReply, error) {
+		return a.FetchStatuses(ctx, topology.GrownLayout.ListOwners(topology.RegistryGroup)), nil
+	})
+}
+
+func (a *Manager) describeGrowthStep() string {
+	switch step := a.Mesh.AddressBook.Growth; step {
+	case topology.GrowthListed:
+		added := a.Mesh.ListAddedOwners()
+		text := fmt.Sprintf("copy these directories under %s to their hosts, and start them:", config.GetNodesDirectory(a.Mesh.Directory))
+		for _, node := range a.describeNodes(added) {
+			text += fmt.Sprintf("\n  %s\t%s\t%s", node.ID, node.API, node.Site)
+		}
+		for _, warning := range slices.Concat(a.ListSigningWarnings(added), a.listAnchorWarnings(added[0])) {
+			text += "\nwarning: " + warning
+		}
+		return text
+	case topology.GrowthCounted:
+		return "a quorum is four of six owners, and the added ones copy their groups' records"
+	case topology.GrowthComplete:
+		return "recoveries rely on six owners"
+	default:
+		return fmt.Sprintf("owner %d of each group recovers from the others", step-topology.GrowthCounted)
+	}
+}
+
+// waitForGrowthStep waits until every owner is ready with the admin directory's book. An added owner that counts in no quorum need only run.
+func (a *Manager) waitForGrowthStep(ctx context.Context) error {
+	book := &a.Mesh.AddressBook
+	if book.Growth == topology.GrowthListed {
+		if err := a.WaitForNodes(ctx, a.Mesh.ListAddedOwners(), func(*qcmeshv1.GetStatusResponse) error { return nil }); err != nil {
+			return fmt.Errorf("every added owner must run: %w", err)
+		}
+	}
+	return a.WaitForNodes(ctx, a.ListNodes(), func(status *qcmeshv1.GetStatusResponse) error {
+		if status.AddressBookVersion != book.Version {
+			return fmt.Errorf("it has address book version %d, expected %d", status.AddressBookVersion, book.Version)
+		}
+		return meshclient.CheckReady(status)
+	})
+}
+
+// certifyGrowth must follow the step at which every node counts six owners, because a renewed certificate is in no receipt of five.
+func (a *Manager) certifyGrowth() error {
+	directories, err := a.Mesh.ListOutdatedCertificates()
+	if err != nil || a.Mesh.CA.IsExternal() {
+		return err
+	}
+	for _, directory := range directories {
+		leaf, err := a.Mesh.CA.Renew(directory)
+		if err != nil {
+			return err
+		}
+		if err := a.Mesh.RecordCertificate(leaf); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *Manager) describeGrowth() *Growth {
+	result := &Growth{Replicas: a.Layout.Replicas, Nodes: a.describeNodes(a.Mesh.ListAddedOwners()), Warnings: a.Mesh.ListPlacementWarnings()}
+	const purpose = "until then, three stolen node keys can sign a receipt"
+	if a.Mesh.CA.IsExternal() {
+		result.Warnings = append(result.Warnings, "renew the nodes' certificates with `qcmesh identity request` and `install`, so that they state six owners; "+purpose)
+	} else if !a.Mesh.HasLoopbackAnchors() {
+		result.Warnings = append(result.Warnings, "copy each node's renewed cert.pem to its host, which needs no restart; "+purpose)
+	}
+	return result
+}
+
+// checkGrowthFinished precedes a change that needs one group size.
+func (a *Manager) checkGrowthFinished() error {
+	if a.Mesh.AddressBook.Growth.IsUnfinished() {
+		return errors.New("the groups are growing to six owners; first complete `qcmesh topology grow`")
+	}
+	return nil
+}

@@ -1,0 +1,104 @@
+package reports
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/operations/journal"
+
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
+)
+
+// Completeness says whether a list of releases may lack one.
+type Completeness struct {
+	// Incomplete reports that the list may lack a release, for one of the reasons below.
+	Incomplete bool `json:"incomplete"`
+	// RolledBack reports that the journal or a reader's last run shows a rollback, and that no restore has followed it or brought back what the journal has.
+	RolledBack bool `json:"rolledBack,omitempty"`
+	// JournalError says why the journal could not be checked for a rollback.
+	JournalError string `json:"journalError,omitempty"`
+	// MayLackEpochs reports a restore of the registry group. Its rollback may have erased epochs of any signer.
+	MayLackEpochs bool `json:"mayLackEpochs,omitempty"`
+	// IncompleteGroups serve a selected epoch, but no majority of their owners answered.
+	IncompleteGroups []topology.GroupID `json:"incompleteGroups,omitempty"`
+	// IncompleteEpochs are selected, and were pruned or restored.
+	IncompleteEpochs []meshclient.EpochName `json:"incompleteEpochs,omitempty"`
+	// PrunedEpochCount is the number of IncompleteEpochs that are entirely pruned, as by retention.
+	PrunedEpochCount int `json:"prunedEpochCount,omitempty"`
+	// PrunedThrough, unless it is zero, is a time that no pruned release follows.
+	PrunedThrough time.Time `json:"prunedThrough,omitzero"`
+}
+
+// IsCompleteForRetainedEpochs reports whether the list lacks at most those of entirely pruned epochs.
+func (c *Completeness) IsCompleteForRetainedEpochs() bool {
+	return !c.RolledBack && c.JournalError == "" && !c.MayLackEpochs && len(c.IncompleteGroups) == 0 && len(c.IncompleteEpochs) == c.PrunedEpochCount
+}
+
+// restoreClockTolerance is how far the clock that has dated a restore may have been behind the owners'.
+const restoreClockTolerance = time.Hour
+
+// ListScope is what a list of releases selects.
+type ListScope struct {
+	// Names has the IDs of the selected epochs.
+	Names map[meshclient.EpochName]uint32
+	// CouldSelectLostEpochs means that an epoch which a rollback has erased might have been selected.
+	CouldSelectLostEpochs bool
+	// Since, unless it is zero, is the time of the earliest selected release.
+	Since time.Time
+}
+
+// followsRestores reports whether all selected releases are later than those that a restore may have lost.
+func (s *ListScope) followsRestores(state *registry.State) bool {
+	var latestID uint64
+	for group := range topology.GroupID(state.GroupCount()) {
+		latestID = max(latestID, state.GetRestoreID(group))
+	}
+	return s.Since.After(time.Unix(0, int64(min(latestID, math.MaxInt64))).Add(restoreClockTolerance))
+}
+
+// AssessCompleteness updates state, and completes result, which has the IncompleteGroups and the PrunedThrough of a finished scan.
+func (a *Reporter) AssessCompleteness(ctx context.Context, state *registry.State, scope ListScope, result *Completeness) error {
+	// The journal is read before the log, or else a concurrent update would look like a rollback.
+	index, journalErr := a.Journal.ReadIndex()
+	seen, err := a.readSeenLog()
+	if err != nil {
+		return err
+	}
+	// An owner drops marks as soon as it learns of a prune, so only a later read of the registry shows them all.
+	if err := a.SyncRegistry(ctx, state); err != nil {
+		return err
+	}
+	if a.IsReader {
+		result.RolledBack = !a.advanceSeenLog(seen, state)
+	} else {
+		if journalErr == nil {
+			journalErr = cmp.Or(a.CheckRollbackRestored(index, state), index.CheckReplayed(state))
+		}
+		if result.RolledBack = errors.Is(journalErr, journal.ErrRolledBack); journalErr != nil && !result.RolledBack {
+			result.JournalError = journalErr.Error()
+		}
+	}
+	countsRestores := !scope.followsRestores(state)
+	countsPrunes := result.PrunedThrough.IsZero() || scope.Since.UnixMilli() <= result.PrunedThrough.UnixMilli()
+	result.MayLackEpochs = countsRestores && state.MayLackEpochs() && scope.CouldSelectLostEpochs
+	for _, name := range slices.SortedFunc(maps.Keys(scope.Names), meshclient.EpochName.Compare) {
+		epoch := state.FindEpochByID(scope.Names[name])
+		// The registry forgets that an entirely pruned epoch was restored.
+		isPruned := epoch.IsPruned(registry.AllRounds)
+		if countsRestores && (epoch.IsRestored() || isPruned) || countsPrunes && epoch.IsPruned(0) {
+			result.IncompleteEpochs = append(result.IncompleteEpochs, name)
+			if isPruned {
+				result.PrunedEpochCount++
+			}
+		}
+	}
+	result.Incomplete = result.PrunedEpochCount > 0 || !result.IsCompleteForRetainedEpochs()
+	return nil
+}

@@ -1,0 +1,149 @@
+package restore
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/journal"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/registryfile"
+	"github.com/wilhaven/qcmesh/internal/operations/reports"
+)
+
+const (
+	successorFileName   = "successor-epochs.jsonl"
+	restoreResultFormat = "restore-%d.json"
+)
+
+// OmittedCommittees names the committees that get no successor epoch, by the state of their highest one.
+type OmittedCommittees struct {
+	// Ended committees have an epoch that the authority has sealed entirely, or no higher number.
+	Ended []string `json:"endedCommittees,omitempty"`
+	// Disabled committees cannot reach their threshold, and so need other members.
+	Disabled []string `json:"disabledCommittees,omitempty"`
+}
+
+// Successors has, for each committee, the definition of its highest epoch under the next number that is certainly unused.
+type Successors struct {
+	Update registry.Update
+	OmittedCommittees
+}
+
+// FetchSuccessors returns the successors of all committees. It changes nothing in the mesh.
+func (a *Restorer) FetchSuccessors(ctx context.Context) (*Successors, error) {
+	view, err := a.FetchRegistryView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return a.planSuccessors(view, listHighestEpochs(view.State))
+}
+
+func listHighestEpochs(state *registry.State) (epochs []*registry.Epoch) {
+	for _, name := range state.ListCommittees() {
+		epochs = append(epochs, state.FindEpoch(name, slices.Max(state.ListEpochNumbers(name))))
+	}
+	return epochs
+}
+
+func (a *Restorer) planSuccessors(view *admin.RegistryView, epochs []*registry.Epoch) (_ *Successors, err error) {
+	// A restore seals every epoch, so only the journal shows which of them the authority had ended.
+	var isEnded map[meshclient.EpochName]bool
+	if slices.ContainsFunc(epochs, (*registry.Epoch).IsRestored) {
+		if isEnded, err = a.readEndedEpochs(); err != nil {
+			return nil, err
+		}
+	}
+	successors := new(Successors)
+	for _, epoch := range epochs {
+		number, hasNumber := view.FindUnusedEpoch(epoch.Name)
+		switch {
+		case !hasNumber || isEnded[meshclient.GetEpochName(epoch)] || epoch.IsSealed(registry.AllRounds) && !epoch.IsRestored():
+			successors.Ended = append(successors.Ended, epoch.Name)
+		case reports.DescribeCommittee(view, epoch).AttainableWeight < epoch.Threshold:
+			successors.Disabled = append(successors.Disabled, epoch.Name)
+		default:
+			committee := view.FindDefinition(epoch.Name, epoch.Number)
+			committee.Epoch = number
+			successors.Update.Committees = append(successors.Update.Committees, *committee)
+		}
+	}
+	return successors, nil
+}
+
+// readEndedEpochs returns the epochs that an update of the journal seals or prunes entirely for the authority.
+func (a *Restorer) readEndedEpochs() (map[meshclient.EpochName]bool, error) {
+	paths, err := a.Journal.ListPaths(journal.UpdateSuffix)
+	if err != nil {
+		return nil, err
+	}
+	isEnded := map[meshclient.EpochName]bool{}
+	for _, path := range paths {
+		_, update, err := a.Journal.ReadEntry(path)
+		if err != nil {
+			return nil, err
+		}
+		// A restore seals a reused epoch by registering it again. See registry.State.BuildReuseSeal.
+		isReused := map[meshclient.EpochName]bool{}
+		for _, committee := range update.Committees {
+			isReused[meshclient.EpochName{Committee: committee.Name, Epoch: committee.Epoch}] = committee.Restored
+		}
+		seals := slices.DeleteFunc(update.Seals, func(seal registry.Range) bool {
+			return isReused[meshclient.EpochName{Committee: seal.Committee, Epoch: seal.Epoch}]
+		})
+		for _, rounds := range slices.Concat(seals, update.Prunes) {
+			if rounds.ThroughRound == registry.AllRounds {
+				isEnded[meshclient.EpochName{Committee: rounds.Committee, Epoch: rounds.Epoch}] = true
+			}
+		}
+	}
+	return isEnded, nil
+}
+
+// saveRestoreFiles writes the successors of the committees whose highest epoch a restore has sealed, and then result, which it completes.
+func (a *Restorer) saveRestoreFiles(state *registry.State, result *RestoreResult) error {
+	view, err := admin.NewRegistryView(state, nil)
+	if err != nil {
+		return err
+	}
+	isListed := map[string]bool{}
+	for _, name := range result.SealedEpochs {
+		isListed[name.Committee] = true
+	}
+	successors, err := a.planSuccessors(view, slices.DeleteFunc(listHighestEpochs(state), func(epoch *registry.Epoch) bool {
+		return !isListed[epoch.Name] || !epoch.IsSealed(registry.AllRounds)
+	}))
+	if err != nil {
+		return err
+	}
+	directory := meshdirectory.GetAdminDirectory(a.Mesh.Directory)
+	result.SuccessorCount, result.OmittedCommittees = len(successors.Update.Committees), successors.OmittedCommittees
+	if path := filepath.Join(directory, successorFileName); result.SuccessorCount > 0 {
+		var content bytes.Buffer
+		if err := registryfile.Write(&content, &successors.Update); err != nil {
+			return err
+		}
+		result.SuccessorFile, err = path, atomicfile.WriteDurably(path, content.Bytes())
+	} else if err = os.Remove(path); errors.Is(err, fs.ErrNotExist) { // An earlier restore's file is out of date.
+		err = nil
+	}
+	if err != nil {
+		return err
+	}
+	result.ResultFile = filepath.Join(directory, fmt.Sprintf(restoreResultFormat, state.GetHighestRestoreID()))
+	content, err := json.MarshalIndent(result, "", "  ")
+	if err != nil {
+		return err
+	}
+	return atomicfile.WriteDurably(result.ResultFile, append(content, '\n'))
+}

@@ -1,0 +1,114 @@
+package retention
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
+	"github.com/wilhaven/qcmesh/internal/operations/reports"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+// AcceptanceQuery selects the acceptances from Since on and, unless Until is zero, before Until.
+type AcceptanceQuery struct {
+	Since, Until time.Time
+	// Committee is empty for all committees.
+	Committee string
+}
+
+// WriteAcceptances writes the lines of an Export for the selected acceptances. It changes nothing in the mesh.
+func (a *Pruner) WriteAcceptances(ctx context.Context, query AcceptanceQuery, output io.Writer) (*reports.Completeness, error) {
+	state, err := a.FetchRegistryForGroups(ctx)
+	if err != nil {
+		return nil, err
+	}
+	e := &exporter{admin: a, directory: os.TempDir(), epochs: map[uint32]*registry.Epoch{}, lastProgress: time.Now()}
+	e.result.Path = "the acceptances"
+	committees, names, hasCompactedEpoch := []string{query.Committee}, map[meshclient.EpochName]uint32{}, false
+	if query.Committee == "" {
+		committees = state.ListCommittees()
+	}
+	for _, committee := range committees {
+		numbers := state.ListEpochNumbers(committee)
+		if len(numbers) == 0 {
+			return nil, fmt.Errorf("committee %q is not registered", committee)
+		}
+		for _, number := range numbers {
+			epoch := state.FindEpoch(committee, number)
+			if names[meshclient.GetEpochName(epoch)] = epoch.ID; epoch.ID != registry.CompactedEpochID {
+				e.epochs[epoch.ID] = epoch
+			} else {
+				hasCompactedEpoch = true
+			}
+		}
+	}
+	request, groups := reports.BuildRangeScan(state, func(id uint32) bool { return e.epochs[id] != nil })
+	// An owner with a shorter log still has every mark that it wrote.
+	request.MinLogSize, request.IncludeSignatures, request.IncludePrunedTime = 0, true, true
+	if request.MinUnixTimeMs = query.Since.UnixMilli(); !query.Until.IsZero() {
+		request.EndUnixTimeMs = max(query.Until.UnixMilli(), 1)
+	}
+	e.request = request
+	scans := periodScans{admin: a, servingGroups: groups}
+	// The registry does not keep the groups of an entirely pruned epoch.
+	if hasCompactedEpoch {
+		groups = slices.DeleteFunc(a.ListGroups(), func(group topology.GroupID) bool { return int(group) >= state.GroupCount() })
+		request.EpochRanges = append(request.EpochRanges, &qcmeshv1.EpochRange{FirstId: math.MaxUint32, LastId: math.MaxUint32})
+	}
+	if err := e.exportGroups(ctx, groups, output, scans.scanGroup); err != nil {
+		return nil, err
+	}
+	result := &reports.Completeness{IncompleteGroups: slices.Sorted(slices.Values(scans.incompleteGroups))}
+	if !scans.isPrunedTimeUnknown {
+		result.PrunedThrough = time.UnixMilli(scans.prunedUnixMilli).UTC()
+	}
+	return result, a.AssessCompleteness(ctx, state, reports.ListScope{Names: names, CouldSelectLostEpochs: true, Since: query.Since}, result)
+}
+
+// periodScans collects what the scans of a query's groups say about the completeness of its list.
+type periodScans struct {
+	admin *Pruner
+	// servingGroups have a selected epoch that is not entirely pruned.
+	servingGroups []topology.GroupID
+
+	mutex               sync.Mutex
+	incompleteGroups    []topology.GroupID
+	prunedUnixMilli     int64
+	isPrunedTimeUnknown bool
+}
+
+// ScanGroup is Admin.ScanGroup, but fails only if ctx ends.
+func (p *periodScans) scanGroup(ctx context.Context, scan reports.GroupScan) (quorum.Slots, error) {
+	var prunedTimes []int64
+	visit := scan.Visit
+	scan.Visit = func(slot int, page *qcmeshv1.ScanMarksResponse) {
+		if visit(slot, page); page.NextPageToken == "" {
+			prunedTimes = append(prunedTimes, page.PrunedUnixTimeMs)
+		}
+	}
+	ended, err := p.admin.ScanGroup(ctx, scan)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	switch {
+	case ctx.Err() != nil:
+	case err != nil:
+		p.admin.ReportProgress("warning: %v", err)
+		if p.isPrunedTimeUnknown = true; slices.Contains(p.servingGroups, scan.Group) {
+			p.incompleteGroups = append(p.incompleteGroups, scan.Group)
+		}
+	default:
+		// Any majority has a mark of each acceptance, so the owners with a new disk or a wrong clock need not count.
+		slices.Sort(prunedTimes)
+		p.prunedUnixMilli = max(p.prunedUnixMilli, prunedTimes[p.admin.Layout.Majority()-1])
+	}
+	return ended, ctx.Err()
+}
