@@ -18,7 +18,7 @@ import (
 )
 
 func newPruneCommand(global *globalOptions) *cobra.Command {
-	var options retention.RetentionOptions
+	var options retention.Options
 	command := &cobra.Command{
 		Use:   "prune --older-than AGE",
 		Short: "Seal and prune the committee epochs that were superseded more than AGE ago",
@@ -93,7 +93,7 @@ func printRetentionScope(epochs []retention.SupersededEpoch) {
 		len(epochs), len(committees), newest.Committee, newest.Epoch, newest.SupersededAt.Format(time.RFC3339))
 }
 
-func listRetentionWarnings(result *retention.RetentionResult) (warnings []string) {
+func listRetentionWarnings(result *retention.Result) (warnings []string) {
 	if kept := result.InUseEpochs; len(kept) > 0 {
 		warnings = append(warnings, fmt.Sprintf("keeping %d superseded epochs of committees that still use them, such as committee %q epoch %d",
 			len(kept), kept[0].Committee, kept[0].Epoch))
@@ -106,7 +106,7 @@ func listRetentionWarnings(result *retention.RetentionResult) (warnings []string
 	return warnings
 }
 
-func printRetention(w io.Writer, result *retention.RetentionResult, isDryRun bool) {
+func printRetention(w io.Writer, result *retention.Result, isDryRun bool) {
 	action := "Sealed and pruned"
 	if isDryRun {
 		action = "Would seal and prune"

@@ -25,7 +25,7 @@ const (
 
 func newRestoreCommand(global *globalOptions) *cobra.Command {
 	var (
-		options                                                          restore.RestoreOptions
+		options                                                          restore.Options
 		groupTexts, replacedTexts, stoppedTexts, logTexts, evidencePaths []string
 	)
 	command := &cobra.Command{
@@ -68,14 +68,14 @@ func newRestoreCommand(global *globalOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		options.Review = func(plan *restore.RestoreResult) error {
+		options.Review = func(plan *restore.Result) error {
 			printRestorePlan(os.Stderr, plan)
 			if *isConfirmed {
 				return nil
 			}
 			return confirmOnTerminal(ctx, "Restore these groups?", slices.Contains(evidencePaths, textfile.StandardInput))
 		}
-		options.Report = func(result *restore.RestoreResult) error {
+		options.Report = func(result *restore.Result) error {
 			printFirstWarnings(result.Warnings)
 			return global.printResult(result, func(w io.Writer) {
 				fmt.Fprintf(w, "Restored groups %v and replayed %d updates. %d committees need a new epoch.\n",
@@ -99,7 +99,7 @@ func newRestoreCommand(global *globalOptions) *cobra.Command {
 	})
 }
 
-func printRestorePlan(w io.Writer, plan *restore.RestoreResult) {
+func printRestorePlan(w io.Writer, plan *restore.Result) {
 	fmt.Fprintf(w, "A restore would seal the committee epochs of groups %v.\n", plan.Groups)
 	fmt.Fprintln(w, "No other copy of their nodes may start again: it would not know the seals.")
 	if plan.ReplayedUpdateCount > 0 {
@@ -117,7 +117,7 @@ func printRestorePlan(w io.Writer, plan *restore.RestoreResult) {
 	fmt.Fprintf(w, "It would permanently seal %d epochs, and %d committees would need a new epoch.\n", plan.SealedEpochCount, len(plan.SealedEpochs))
 }
 
-func printSealedEpochs(w io.Writer, result *restore.RestoreResult, predicate string) {
+func printSealedEpochs(w io.Writer, result *restore.Result, predicate string) {
 	for index, epoch := range result.SealedEpochs {
 		if index == maxSummaryLines {
 			fmt.Fprintf(w, "  and %d more\n", len(result.SealedEpochs)-index)
@@ -140,7 +140,7 @@ func printFirstWarnings(warnings []string) {
 	printWarnings(warnings)
 }
 
-func printNextSteps(w io.Writer, meshDirectory string, result *restore.RestoreResult) {
+func printNextSteps(w io.Writer, meshDirectory string, result *restore.Result) {
 	for _, line := range describeOmittedCommittees(result.OmittedCommittees) {
 		fmt.Fprintf(w, "%s.\n", line)
 	}

@@ -123,7 +123,7 @@ func TestLostKeyIsReplacedWhileTheMeshWaitsForARestore(t *testing.T) {
 	meshtest.RequireNoError(t, mesh.Start(nodes...))
 	observer := mesh.OpenAdmin()
 	meshtest.WaitUntil(t, func() error {
-		_, err := restore.New(membership.New(observer)).Restore(t.Context(), restore.RestoreOptions{AllGroups: true, DryRun: true})
+		_, err := restore.New(membership.New(observer)).Restore(t.Context(), restore.Options{AllGroups: true, DryRun: true})
 		return err
 	})
 	meshtest.RequireNoError(t, os.Remove(getAdminPath(mesh, "authority-key.pem")))

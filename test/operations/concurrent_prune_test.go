@@ -16,7 +16,7 @@ func TestExportReportsAnEpochPrunedDuringTheReview(t *testing.T) {
 	committee := mesh.RegisterCommittee("eur")
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
 	mesh.RequireReason(meshtest.SignFirst(registerNextEpoch(mesh, committee), 1), certificate.ReasonQuorumMet)
-	result, err := retention.New(mesh.OpenAdmin()).PruneSupersededEpochs(t.Context(), retention.RetentionOptions{ExportDirectory: t.TempDir(), Review: func([]retention.SupersededEpoch) error {
+	result, err := retention.New(mesh.OpenAdmin()).PruneSupersededEpochs(t.Context(), retention.Options{ExportDirectory: t.TempDir(), Review: func([]retention.SupersededEpoch) error {
 		ranges := []registry.Range{{Committee: "eur", Epoch: 1, ThroughRound: registry.AllRounds}}
 		mesh.ApplyUpdate(&registry.Update{Seals: ranges, Prunes: ranges})
 		return nil

@@ -154,7 +154,7 @@ func TestExposureIsIncompleteAfterARestoreThatMayLackEpochs(t *testing.T) {
 	t.Parallel()
 	lost := newLostEpoch(t)
 	lost.rollBack(wholeMachine)
-	var result restore.RestoreResult
+	var result restore.Result
 	lost.mesh.RunCommand(exitSuccess, "restore", "--all", "--json").DecodeJSON(&result)
 	lost.committee.Epoch = result.UnusedEpoch
 	lost.mesh.ApplyUpdate(lost.committee.BuildUpdate())

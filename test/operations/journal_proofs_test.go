@@ -89,7 +89,7 @@ func TestRollbackOfUndeclaredMachinesKeepsOnlyExportedProofs(t *testing.T) {
 	rollBack()
 	meshtest.RequireNoError(t, mesh.Start(owners...))
 	waitForRecoveryState(t, mesh, "qcmesh restore", owners...)
-	var plan restore.RestoreResult
+	var plan restore.Result
 	mesh.RunCommand(exitSuccess, "restore", "--all", "--dry-run", "--json").DecodeJSON(&plan)
 	meshtest.RequireEqual(t, "count of proofs without the export", plan.ImportedProofCount, 0)
 	mesh.RunCommand(exitSuccess, "restore", "--all", "--evidence", exportPath).RequireText("quarantine 3 signers")

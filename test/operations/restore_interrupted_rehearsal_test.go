@@ -17,7 +17,7 @@ import (
 )
 
 // interruptRestore cancels a restore at the step whose progress message begins with prefix.
-func interruptRestore(t *testing.T, mesh *meshtest.Mesh, prefix string, options restore.RestoreOptions) {
+func interruptRestore(t *testing.T, mesh *meshtest.Mesh, prefix string, options restore.Options) {
 	t.Helper()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -42,7 +42,7 @@ func TestDiskOfAnInterruptedRehearsalStopsNoOtherNode(t *testing.T) {
 			mesh.StopNodes(nodes...)
 			endRehearsal := backUpDirectories(t, append(listMachineDirectories(mesh, nodes...), meshdirectory.GetAdminDirectory(mesh.Directory))...)
 			mesh.StartNodes(nodes...)
-			interruptRestore(t, mesh, "Replaying", restore.RestoreOptions{AllGroups: true})
+			interruptRestore(t, mesh, "Replaying", restore.Options{AllGroups: true})
 			mesh.StopNodes(nodes...)
 			installRehearsedDisk := backUpDirectories(t, config.GetDataDirectory(mesh.Directory, rehearsed))
 			endRehearsal()

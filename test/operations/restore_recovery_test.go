@@ -55,7 +55,7 @@ func TestRestoreContinuesAfterOwnersRestartWithEmptyStores(t *testing.T) {
 			meshtest.RequireNoError(t, mesh.Start(restarted...))
 		}
 	}
-	_, err := restore.New(membership.New(operator)).Restore(t.Context(), restore.RestoreOptions{})
+	_, err := restore.New(membership.New(operator)).Restore(t.Context(), restore.Options{})
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "restart count", restartCount, 1)
 	requireSealedUntilNextEpoch(t, mesh, committee, 1, 0)

@@ -57,7 +57,7 @@ func TestRestoreContinuesNoRehearsalsLog(t *testing.T) {
 	mesh.RunCommand(exitError, "restore", "--confirm-log", "node-1").RequireText("[node-0]", "rehearsal")
 	mesh.RunCommand(exitSuccess, "restore", "--dry-run", "--confirm-log", "node-0").RequireText(rehearsed.Name)
 	errDeclined := errors.New("declined")
-	_, err := restore.New(membership.New(mesh.OpenAdmin())).Restore(t.Context(), restore.RestoreOptions{ConfirmedLogs: []topology.NodeID{0}, Review: func(*restore.RestoreResult) error { return errDeclined }})
+	_, err := restore.New(membership.New(mesh.OpenAdmin())).Restore(t.Context(), restore.Options{ConfirmedLogs: []topology.NodeID{0}, Review: func(*restore.Result) error { return errDeclined }})
 	meshtest.RequireEqual(t, "the restore was declined", errors.Is(err, errDeclined), true)
 	mesh.KillNodes(0)
 	removeDataDirectories(t, mesh, 0)
@@ -88,7 +88,7 @@ func TestRestoreReplaysNoRehearsalsReceivedUpdates(t *testing.T) {
 		mesh.RunCommand(exitError, "restore", "--confirm-log", "node-1").RequireText("received-updates/ of [node-0]")
 		mesh.RunCommand(exitSuccess, "restore", "--dry-run", "--confirm-log", "node-0").RequireText(rehearsed.Name)
 		errDeclined := errors.New("declined")
-		_, err := restore.New(membership.New(mesh.OpenAdmin())).Restore(t.Context(), restore.RestoreOptions{ConfirmedLogs: []topology.NodeID{0}, Review: func(*restore.RestoreResult) error { return errDeclined }})
+		_, err := restore.New(membership.New(mesh.OpenAdmin())).Restore(t.Context(), restore.Options{ConfirmedLogs: []topology.NodeID{0}, Review: func(*restore.Result) error { return errDeclined }})
 		meshtest.RequireEqual(t, "the restore was declined", errors.Is(err, errDeclined), true)
 		restartWithout(directory)
 	}
@@ -369,7 +369,7 @@ func TestRerunOfARestoreNeedsNoConfirmationForItsOwnReplay(t *testing.T) {
 	committee := mesh.RegisterCommittee("eur")
 	rollBack()
 	waitForAnswers(t, mesh)
-	interruptRestore(t, mesh, "Sealing", restore.RestoreOptions{AllGroups: true})
+	interruptRestore(t, mesh, "Sealing", restore.Options{AllGroups: true})
 	mesh.StopNodes(nodes...)
 	removeReceivedMatches(t, mesh, "*", nodes[1:]...) // Only the receiver of the replay has saved it.
 	rollBack()

@@ -26,8 +26,8 @@ func TestRerunOfARestoreNamesANewUnusedEpoch(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
 	committee := mesh.RegisterCommittee("eur")
-	var interrupted, rerun restore.RestoreResult
-	_, err := restore.New(membership.New(mesh.OpenAdmin())).Restore(t.Context(), restore.RestoreOptions{AllGroups: true, Report: func(result *restore.RestoreResult) error {
+	var interrupted, rerun restore.Result
+	_, err := restore.New(membership.New(mesh.OpenAdmin())).Restore(t.Context(), restore.Options{AllGroups: true, Report: func(result *restore.Result) error {
 		interrupted = *result
 		return io.ErrClosedPipe
 	}})
@@ -44,13 +44,13 @@ func TestRerunOfARestoreReportsTheInterruptedRunsWarnings(t *testing.T) {
 	t.Parallel()
 	const warning = "an epoch was registered twice"
 	mesh := meshtest.StartMesh(t, 5)
-	_, err := restore.New(membership.New(mesh.OpenAdmin())).Restore(t.Context(), restore.RestoreOptions{
+	_, err := restore.New(membership.New(mesh.OpenAdmin())).Restore(t.Context(), restore.Options{
 		AllGroups: true,
-		Review: func(plan *restore.RestoreResult) error {
+		Review: func(plan *restore.Result) error {
 			plan.Warnings = append(plan.Warnings, warning)
 			return nil
 		},
-		Report: func(*restore.RestoreResult) error { return io.ErrClosedPipe },
+		Report: func(*restore.Result) error { return io.ErrClosedPipe },
 	})
 	meshtest.RequireEqual(t, "failure of the report", errors.Is(err, io.ErrClosedPipe), true)
 	mesh.RunCommand(exitSuccess, "restore").RequireText(warning)
@@ -103,7 +103,7 @@ func TestUpdateThatAnotherCopyResolvedBlocksNoRegistration(t *testing.T) {
 func TestRestoreAfterALaterRollbackRepeatsNoInterruptedRun(t *testing.T) {
 	t.Parallel()
 	mesh, nodes := meshtest.StartMesh(t, 10), meshtest.ListOwners(0, 1)
-	_, err := restore.New(membership.New(mesh.OpenAdmin())).Restore(t.Context(), restore.RestoreOptions{Groups: []topology.GroupID{0}, Report: func(*restore.RestoreResult) error { return io.ErrClosedPipe }})
+	_, err := restore.New(membership.New(mesh.OpenAdmin())).Restore(t.Context(), restore.Options{Groups: []topology.GroupID{0}, Report: func(*restore.Result) error { return io.ErrClosedPipe }})
 	meshtest.RequireEqual(t, "failure of the report", errors.Is(err, io.ErrClosedPipe), true)
 	rollBack := backUpForUnnoticedRollback(t, mesh, nodes...)
 	rollBack()
@@ -116,7 +116,7 @@ func TestRestoreResumesNoRunThatAnotherGroupDidNotAnswer(t *testing.T) {
 	t.Parallel()
 	mesh, stopped := meshtest.StartMesh(t, 15), meshtest.ListOwners(1)
 	mesh.KillNodes(stopped...)
-	_, err := restore.New(membership.New(mesh.OpenAdmin())).Restore(t.Context(), restore.RestoreOptions{Groups: []topology.GroupID{2}, Report: func(*restore.RestoreResult) error { return io.ErrClosedPipe }})
+	_, err := restore.New(membership.New(mesh.OpenAdmin())).Restore(t.Context(), restore.Options{Groups: []topology.GroupID{2}, Report: func(*restore.Result) error { return io.ErrClosedPipe }})
 	meshtest.RequireEqual(t, "failure of the report", errors.Is(err, io.ErrClosedPipe), true)
 	mesh.RunCommand(exitError, "restore").RequireText("of group 1 have restarted", "--all")
 	mesh.StartNodes(stopped...)
@@ -128,7 +128,7 @@ func TestRestoreResumesNoRunThatAMajorityWasDownFor(t *testing.T) {
 	t.Parallel()
 	mesh, stopped := meshtest.StartMesh(t, 15), meshtest.ListOwners(1)[:3]
 	mesh.KillNodes(stopped...)
-	_, err := restore.New(membership.New(mesh.OpenAdmin())).Restore(t.Context(), restore.RestoreOptions{Groups: []topology.GroupID{2}, Report: func(*restore.RestoreResult) error { return io.ErrClosedPipe }})
+	_, err := restore.New(membership.New(mesh.OpenAdmin())).Restore(t.Context(), restore.Options{Groups: []topology.GroupID{2}, Report: func(*restore.Result) error { return io.ErrClosedPipe }})
 	meshtest.RequireEqual(t, "failure of the report", errors.Is(err, io.ErrClosedPipe), true)
 	mesh.StartNodes(stopped...)
 	mesh.RunCommand(exitError, "restore").RequireText("of group 1 have restarted", "--all")

@@ -93,7 +93,7 @@ func TestRestoreFailsIfEitherOfTwoConflictingUpdatesMayBeConfirmed(t *testing.T)
 		meshtest.RequireNoError(t, os.Remove(path))
 	}
 	// An interrupted restore leaves the rejected update in the log.
-	interruptRestore(t, mesh, "Sealing", restore.RestoreOptions{})
+	interruptRestore(t, mesh, "Sealing", restore.Options{})
 	mesh.RunCommand(exitError, "restore").RequireText("Restored groups [0]", "may have been confirmed", ".resolved")
 	committee.Epoch++
 	nextEpochPath := meshtest.WriteFile(t, "registry.jsonl", formatRegistryFile(t, committee.BuildUpdate()))
@@ -118,14 +118,14 @@ func TestRestoreShowsItsEffectFirst(t *testing.T) {
 	committee, operator := mesh.RegisterCommittee("eur"), mesh.OpenAdmin()
 	mesh.RunCommand(exitSuccess, "restore", "--all", "--dry-run").RequireText("seal 1 epochs", "1 committees", "eur")
 	errDeclined := errors.New("declined")
-	_, err := restore.New(membership.New(operator)).Restore(t.Context(), restore.RestoreOptions{AllGroups: true, Review: func(*restore.RestoreResult) error { return errDeclined }})
+	_, err := restore.New(membership.New(operator)).Restore(t.Context(), restore.Options{AllGroups: true, Review: func(*restore.Result) error { return errDeclined }})
 	if !errors.Is(err, errDeclined) {
 		t.Fatalf("the restore returned %v, expected %v", err, errDeclined)
 	}
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
 
 	mesh.RegisterCommittee("usd")
-	var planned, actual restore.RestoreResult
+	var planned, actual restore.Result
 	mesh.RunCommand(exitSuccess, "restore", "--all", "--dry-run", "--json").DecodeJSON(&planned)
 	meshtest.RequireEqual(t, "sealed epoch count", planned.SealedEpochCount, 2)
 	output := mesh.RunCommand(exitSuccess, "restore", "--all", "--json")

@@ -18,7 +18,7 @@ func TestRestoreReportsACommitteeWhoseHighestLostEpochIsPruned(t *testing.T) {
 	pruneEpoch(mesh, committee)
 	rollBack()
 	waitForAnswers(t, mesh)
-	var result restore.RestoreResult
+	var result restore.Result
 	mesh.RunCommand(exitSuccess, "restore", "--all", "--json").DecodeJSON(&result)
 	meshtest.RequireEqual(t, "sealed epochs", result.SealedEpochs, []meshclient.EpochName{{Committee: committee.Name, Epoch: committee.Epoch}})
 	meshtest.RequireEqual(t, "sealed epoch count", result.SealedEpochCount, 1)
@@ -32,7 +32,7 @@ func TestSecondRestoreReportsNoSecondRegistrationForAReplay(t *testing.T) {
 	for _, rollBack := range []func(){rollBackToFirst, rollBackToSecond} {
 		rollBack()
 		waitForAnswers(t, mesh)
-		var result restore.RestoreResult
+		var result restore.Result
 		mesh.RunCommand(exitSuccess, "restore", "--all", "--json").DecodeJSON(&result)
 		if warnings := strings.Join(result.Warnings, "\n"); strings.Contains(warnings, "registered both") {
 			t.Errorf("the warnings are %q, expected none about a second registration", warnings)

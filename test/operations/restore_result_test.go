@@ -38,7 +38,7 @@ func TestRerunOfARestoreListsEveryCommitteeThatItSealed(t *testing.T) {
 	})
 	require.ErrorContains(t, err, "is not confirmed")
 
-	_, err = restore.New(membership.New(mesh.OpenAdmin())).Restore(t.Context(), restore.RestoreOptions{Groups: []topology.GroupID{1}, Report: func(*restore.RestoreResult) error { return io.ErrClosedPipe }})
+	_, err = restore.New(membership.New(mesh.OpenAdmin())).Restore(t.Context(), restore.Options{Groups: []topology.GroupID{1}, Report: func(*restore.Result) error { return io.ErrClosedPipe }})
 	meshtest.RequireEqual(t, "failure of the report", errors.Is(err, io.ErrClosedPipe), true)
 	mesh.RunCommand(exitSuccess, "restore").RequireText("Restored groups [1]", "1 committees need a new epoch", "eur epoch 1 is sealed")
 	mesh.RunCommand(exitError, "restore").RequireText("no running group waits")
@@ -53,7 +53,7 @@ func TestRestoreActivatesNoGroupThatIsNotReady(t *testing.T) {
 	removeDataDirectories(t, mesh, last...)
 	meshtest.RequireNoError(t, mesh.Start(last...))
 	meshtest.WaitUntil(t, func() error {
-		_, err := restore.New(membership.New(mesh.OpenAdmin())).Restore(t.Context(), restore.RestoreOptions{Groups: []topology.GroupID{2}})
+		_, err := restore.New(membership.New(mesh.OpenAdmin())).Restore(t.Context(), restore.Options{Groups: []topology.GroupID{2}})
 		if err == nil {
 			t.Fatal("the restore succeeded, expected a refusal to activate group 1")
 		}
@@ -111,7 +111,7 @@ func TestUnfinishedRestoreIsNotReportedOnceItsGroupsServeANewEpoch(t *testing.T)
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
 	committee := mesh.RegisterCommittee("eur")
-	_, err := restore.New(membership.New(mesh.OpenAdmin())).Restore(t.Context(), restore.RestoreOptions{AllGroups: true, Report: func(*restore.RestoreResult) error { return io.ErrClosedPipe }})
+	_, err := restore.New(membership.New(mesh.OpenAdmin())).Restore(t.Context(), restore.Options{AllGroups: true, Report: func(*restore.Result) error { return io.ErrClosedPipe }})
 	meshtest.RequireEqual(t, "failure of the report", errors.Is(err, io.ErrClosedPipe), true)
 	next := registerNextEpoch(mesh, committee)
 	mesh.RunCommand(exitError, "restore").RequireText("--group or --all", "interrupted restore")

@@ -25,7 +25,7 @@ func TestRestoreReplaysAPruneWhoseSealCameFromALostRestore(t *testing.T) {
 	mesh.ApplyUpdate(update)
 	rollBack()
 	waitForAnswers(t, mesh)
-	var result restore.RestoreResult
+	var result restore.Result
 	mesh.RunCommand(exitSuccess, "restore", "--all", "--json").DecodeJSON(&result)
 	meshtest.RequireEqual(t, "lost updates", result.LostUpdates, nil)
 	meshtest.RequireEqual(t, "sealed epochs", result.SealedEpochs, []meshclient.EpochName{{Committee: committee.Name, Epoch: committee.Epoch}})
@@ -40,7 +40,7 @@ func TestRestoreReplaysRetentionsPruneWhoseSealCameFromALostRestore(t *testing.T
 	mesh.RunCommand(exitSuccess, "registry", "prune", "--older-than", "0")
 	rollBack()
 	waitForAnswers(t, mesh)
-	var result restore.RestoreResult
+	var result restore.Result
 	mesh.RunCommand(exitSuccess, "restore", "--all", "--json").DecodeJSON(&result)
 	meshtest.RequireEqual(t, "replayed prune count", result.ReplayedPruneCount, 1)
 }

@@ -50,7 +50,7 @@ func TestRestoreServesGroupsThatOnlyWaitForResume(t *testing.T) {
 				_, err := restore.New(membership.New(mesh.OpenAdmin())).Resume(t.Context(), []topology.GroupID{1 - restored[0]}, func(*restore.Resumption) error { return nil })
 				meshtest.RequireNoError(t, err)
 			}
-			result, err := restore.New(membership.New(mesh.OpenAdmin())).Restore(t.Context(), restore.RestoreOptions{Groups: restored})
+			result, err := restore.New(membership.New(mesh.OpenAdmin())).Restore(t.Context(), restore.Options{Groups: restored})
 			meshtest.RequireNoError(t, err)
 			meshtest.RequireEqual(t, "restored groups", result.Groups, restored)
 			requireSealedUntilNextEpoch(t, mesh, committee, round, restored[0])
@@ -75,7 +75,7 @@ func TestRestoreSelectsAGroupThatAsksWhileItWaits(t *testing.T) {
 			waitForAnswers(t, mesh)
 		}
 	}
-	result, err := restore.New(membership.New(operator)).Restore(t.Context(), restore.RestoreOptions{})
+	result, err := restore.New(membership.New(operator)).Restore(t.Context(), restore.Options{})
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "restored groups", result.Groups, []topology.GroupID{0, 1})
 	requireSealedUntilNextEpoch(t, mesh, committee, 1, 1)

@@ -234,7 +234,7 @@ func TestRestoreNamesAnEpochThatWasNotLost(t *testing.T) {
 		lost.rollBack(wholeMachine)
 		directory := t.TempDir()
 		meshtest.RequireNoError(t, meshdirectory.ReplaceDirectory(directory, lost.backupDirectory))
-		var result restore.RestoreResult
+		var result restore.Result
 		meshtest.RunCommand(t, exitSuccess, "--directory", directory, "restore", "--all", "--json").DecodeJSON(&result)
 		meshtest.RunCommand(t, exitError, "--directory", directory, "registry", "apply", "--yes", writeRegistryFile(t, lost.committee.BuildUpdate())).
 			RequireText(fmt.Sprintf("register epoch %d instead", result.UnusedEpoch))

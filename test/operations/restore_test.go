@@ -49,7 +49,7 @@ func TestRestoreReactivatesAGroupFromABackup(t *testing.T) {
 			mesh.RunCommand(exitNegative, "status").RequireText("unavailable 0/5", "stale")
 			mesh.RunCommand(exitHold, "verify", "--timeout", "500ms", writeCertificate(t, meshtest.SignConflict(committees[0], rounds[0])))
 
-			var result restore.RestoreResult
+			var result restore.Result
 			mesh.RunCommand(exitSuccess, "restore", "--json").DecodeJSON(&result)
 			meshtest.RequireEqual(t, "restored groups", result.Groups, []topology.GroupID{group})
 			meshtest.RequireEqual(t, "sealed epoch count", len(result.SealedEpochs), 2)

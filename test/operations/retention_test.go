@@ -32,7 +32,7 @@ func resetJournalTimes(t *testing.T, mesh *meshtest.Mesh) {
 	}
 }
 
-func runPrune(mesh *meshtest.Mesh, arguments ...string) (result retention.RetentionResult) {
+func runPrune(mesh *meshtest.Mesh, arguments ...string) (result retention.Result) {
 	mesh.RunCommand(exitSuccess, append([]string{"registry", "prune", "--json"}, arguments...)...).DecodeJSON(&result)
 	return result
 }
@@ -77,7 +77,7 @@ func TestPruneKeepsEpochsThatWereUsedWithinTheAge(t *testing.T) {
 		administrator := mesh.OpenAdmin()
 		time.Sleep(age)
 		meshtest.WaitUntil(t, func() error {
-			result, err := retention.New(administrator).PruneSupersededEpochs(t.Context(), retention.RetentionOptions{Age: age, DryRun: true})
+			result, err := retention.New(administrator).PruneSupersededEpochs(t.Context(), retention.Options{Age: age, DryRun: true})
 			if err == nil && len(result.Epochs) != 6 {
 				return fmt.Errorf("%d epochs have expired, expected 6", len(result.Epochs))
 			}
@@ -85,7 +85,7 @@ func TestPruneKeepsEpochsThatWereUsedWithinTheAge(t *testing.T) {
 		})
 		start := time.Now()
 		mesh.RequireReason(meshtest.SignFirst(rechecked, 1), certificate.ReasonQuorumMet)
-		result, err := retention.New(administrator).PruneSupersededEpochs(t.Context(), retention.RetentionOptions{Age: age, Review: func([]retention.SupersededEpoch) error {
+		result, err := retention.New(administrator).PruneSupersededEpochs(t.Context(), retention.Options{Age: age, Review: func([]retention.SupersededEpoch) error {
 			mesh.RequireReason(meshtest.SignFirst(late, 2), certificate.ReasonQuorumMet)
 			mesh.ApplyUpdate(&registry.Update{Seals: []registry.Range{{Committee: "mistaken", Epoch: 2, ThroughRound: registry.AllRounds}}})
 			return nil
@@ -224,7 +224,7 @@ func TestPruneNeverFollowsTheSealOfTheOnlySuccessor(t *testing.T) {
 		registerNextEpoch(mesh, mesh.RegisterCommittee(name))
 		mistake := &registry.Update{Seals: []registry.Range{{Committee: name, Epoch: 2, ThroughRound: registry.AllRounds}}}
 		var sealing errgroup.Group
-		_, err := retention.New(administrator).PruneSupersededEpochs(t.Context(), retention.RetentionOptions{Review: func([]retention.SupersededEpoch) error {
+		_, err := retention.New(administrator).PruneSupersededEpochs(t.Context(), retention.Options{Review: func([]retention.SupersededEpoch) error {
 			other := mesh.OpenAdmin()
 			sealing.Go(func() error {
 				time.Sleep(time.Duration(index) * 3 * time.Millisecond)
@@ -262,7 +262,7 @@ func TestFrequentSealsKeepNoOtherCommitteeFromBeingPruned(t *testing.T) {
 		})
 	}
 	administrator := mesh.OpenAdmin()
-	options := retention.RetentionOptions{ExportDirectory: t.TempDir(), Review: func([]retention.SupersededEpoch) error { return nil }}
+	options := retention.Options{ExportDirectory: t.TempDir(), Review: func([]retention.SupersededEpoch) error { return nil }}
 	result, err := retention.New(administrator).PruneSupersededEpochs(t.Context(), options)
 	isDone.Store(true)
 	meshtest.RequireNoError(t, errors.Join(err, sealing.Wait()))

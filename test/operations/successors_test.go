@@ -51,7 +51,7 @@ func TestRestorePrintsASummaryAndTheDailyRollGoesOn(t *testing.T) {
 	paths, err := filepath.Glob(filepath.Join(meshdirectory.GetAdminDirectory(mesh.Directory), "restore-*.json"))
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "result files", len(paths), 1)
-	var result restore.RestoreResult
+	var result restore.Result
 	meshtest.RequireNoError(t, json.Unmarshal([]byte(readText(t, paths[0])), &result))
 	meshtest.RequireEqual(t, "sealed epochs in the file", len(result.SealedEpochs), copyCount+3)
 	epochs = readSuccessorEpochs(t, result.SuccessorFile)

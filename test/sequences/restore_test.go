@@ -112,7 +112,7 @@ func (o *operator) restoreGroups(selectionFlag string, groups ...topology.GroupI
 	for _, id := range o.listNodes() {
 		names = append(names, id.String())
 	}
-	var result restore.RestoreResult
+	var result restore.Result
 	arguments := []string{"restore", "--json", selectionFlag, "--confirm-stopped", strings.Join(names, ",")}
 	if o.mayJournalBeOld {
 		arguments = append(arguments, "--confirm-log", strings.Join(names, ","))

@@ -139,7 +139,7 @@ func (f *fixture) startAndWaitUntilRestorable() {
 	meshtest.RequireNoError(f.t, f.Start(allNodes...))
 	observer := f.OpenAdmin()
 	meshtest.WaitUntil(f.t, func() error {
-		_, err := restore.New(membership.New(observer)).Restore(f.t.Context(), restore.RestoreOptions{AllGroups: true, DryRun: true})
+		_, err := restore.New(membership.New(observer)).Restore(f.t.Context(), restore.Options{AllGroups: true, DryRun: true})
 		return err
 	})
 }

@@ -16,7 +16,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/reports"
+	"github.com/wilhaven/qcmesh/internal/operations/retention"
 )
 
 // minStepDuration gives the p99 of a repeated command over 3,000 requests.
@@ -143,7 +144,7 @@ func checkCount(name string, actual, expected int) error {
 
 // measureExposure must precede the prunes, which make an exposure incomplete.
 func (b *benchmark) measureExposure(ctx context.Context) (string, error) {
-	var result admin.Exposure
+	var result reports.Exposure
 	return b.repeatCommand(ctx, &result, func() error {
 		return checkCount("releases", len(result.Releases), b.history.dayCount*b.history.countRounds(exposedCommittee, 0))
 	}, "evidence", "exposure", "--signer", b.history.getMember(exposedCommittee, 0).id)
@@ -195,7 +196,7 @@ func (b *benchmark) buildRetentionCommand(lastDay int, flags ...string) []string
 
 // measureRetentionCheck must precede the prunes.
 func (b *benchmark) measureRetentionCheck(ctx context.Context) (string, error) {
-	var result admin.RetentionResult
+	var result retention.Result
 	return b.repeatCommand(ctx, &result, func() error {
 		return checkCount("selected epochs", len(result.Epochs), committeeCount)
 	}, b.buildRetentionCommand(0, "--dry-run")...)
@@ -248,7 +249,7 @@ func (b *benchmark) measureExport(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	result := admin.RetentionResult{Export: new(admin.Export)}
+	result := retention.Result{Export: new(retention.Export)}
 	err = json.Unmarshal(output, &result)
 	paths, _ := filepath.Glob(filepath.Join(directory, "acceptances-*.jsonl"))
 	var size float64

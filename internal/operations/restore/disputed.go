@@ -44,7 +44,7 @@ type archivedUpdate struct {
 
 // checkDisputedUpdates fails unless each disputed update is in the longest checked log, or one of its holders is in options.ConfirmedLogs.
 // It reports whether it has relied on that option.
-func (a *Restorer) checkDisputedUpdates(ctx context.Context, statuses []meshclient.StatusReply, options RestoreOptions) (usesConfirmation bool, err error) {
+func (a *Restorer) checkDisputedUpdates(ctx context.Context, statuses []meshclient.StatusReply, options Options) (usesConfirmation bool, err error) {
 	index, err := a.Journal.ReadIndex()
 	if err != nil {
 		return false, err

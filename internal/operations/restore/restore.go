@@ -26,9 +26,9 @@ type Restorer struct{ *membership.Manager }
 // New returns a restorer that reconciles the address book through members.
 func New(members *membership.Manager) *Restorer { return &Restorer{members} }
 
-// RestoreOptions select what Restore does. It always includes the groups that
+// Options select what Restore does. It always includes the groups that
 // wait for a restore, because they would block the barrier of the others.
-type RestoreOptions struct {
+type Options struct {
 	Groups    []topology.GroupID
 	AllGroups bool
 	// Replaced lists nodes that will never run again on their current disks.
@@ -42,13 +42,13 @@ type RestoreOptions struct {
 	// DryRun returns the planned result, and does not change the mesh.
 	DryRun bool
 	// Review, unless it is nil, gets the planned result before the first permanent step. Its error ends the restore.
-	Review func(*RestoreResult) error
+	Review func(*Result) error
 	// Report, unless it is nil, gets the result of a real restore. Until it has succeeded, a rerun reports that result too.
-	Report func(*RestoreResult) error
+	Report func(*Result) error
 }
 
-// RestoreResult is the effect of a restore, planned or done.
-type RestoreResult struct {
+// Result is the effect of a restore, planned or done.
+type Result struct {
 	Groups              []topology.GroupID `json:"groups"`
 	ReplayedUpdateCount int                `json:"replayedUpdateCount"`
 	ReplayedPruneCount  int                `json:"replayedPruneCount"`
@@ -77,7 +77,7 @@ type RestoreResult struct {
 // Restore activates groups that may have lost acknowledged records, after it has
 // sealed every committee epoch that they served. An interrupted Restore leaves
 // the groups on hold, and can run again. With ErrUpdateLost it also returns a result.
-func (a *Restorer) Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error) {
+func (a *Restorer) Restore(ctx context.Context, options Options) (*Result, error) {
 	for _, proof := range options.Evidence {
 		if err := meshclient.CheckEvidence(proof, a.GetMeshName()); err != nil {
 			return nil, fmt.Errorf("evidence against %s: %w", proof.PublicKey, err)
@@ -99,7 +99,7 @@ func (a *Restorer) Restore(ctx context.Context, options RestoreOptions) (*Restor
 	}
 }
 
-func (a *Restorer) restoreSelectedGroups(ctx context.Context, options RestoreOptions) (*RestoreResult, error) {
+func (a *Restorer) restoreSelectedGroups(ctx context.Context, options Options) (*Result, error) {
 	statuses, err := a.ReconcileAddressBook(ctx)
 	if err != nil {
 		return nil, err
@@ -154,7 +154,7 @@ func (a *Restorer) restoreSelectedGroups(ctx context.Context, options RestoreOpt
 }
 
 // previewRestore returns the plan of a dry run. Disputed updates go to a copy of the journal, because every later restore would replay them.
-func (a *Restorer) previewRestore(ctx context.Context, statuses []meshclient.StatusReply, groups []topology.GroupID, options RestoreOptions, hasDisputedUpdates bool) (*RestoreResult, error) {
+func (a *Restorer) previewRestore(ctx context.Context, statuses []meshclient.StatusReply, groups []topology.GroupID, options Options, hasDisputedUpdates bool) (*Result, error) {
 	if hasDisputedUpdates {
 		directory, err := os.MkdirTemp("", "qcmesh-journal-")
 		if err != nil {
@@ -173,7 +173,7 @@ func (a *Restorer) previewRestore(ctx context.Context, statuses []meshclient.Sta
 	return &order.Plan, nil
 }
 
-func (a *Restorer) planOnSurvivingLog(ctx context.Context, statuses []meshclient.StatusReply, groups []topology.GroupID, options RestoreOptions) (*orderRecord, *logApprover, error) {
+func (a *Restorer) planOnSurvivingLog(ctx context.Context, statuses []meshclient.StatusReply, groups []topology.GroupID, options Options) (*orderRecord, *logApprover, error) {
 	received, err := a.collectReceivedFiles(ctx, statuses)
 	if err != nil {
 		return nil, nil, err
@@ -219,7 +219,7 @@ func (a *Restorer) waitForSurvivingLog(ctx context.Context, nodes []topology.Nod
 	return statuses, err
 }
 
-func (a *Restorer) executeRestore(ctx context.Context, order *orderRecord, nodes []topology.NodeID, approver *logApprover) (*RestoreResult, error) {
+func (a *Restorer) executeRestore(ctx context.Context, order *orderRecord, nodes []topology.NodeID, approver *logApprover) (*Result, error) {
 	options := approver.options
 	if err := a.RecordStoppedMachines(ctx, options.ConfirmedStopped); err != nil {
 		return nil, err
@@ -278,7 +278,7 @@ func (a *Restorer) findResumableOrder(ctx context.Context, statuses []meshclient
 }
 
 // resumeRestore completes a result of findResumableOrder.
-func (a *Restorer) resumeRestore(ctx context.Context, order *orderRecord, state *registry.State, options RestoreOptions) (*RestoreResult, error) {
+func (a *Restorer) resumeRestore(ctx context.Context, order *orderRecord, state *registry.State, options Options) (*Result, error) {
 	a.ReportProgress("Finishing the interrupted restore %d. This seals nothing more; after a later rollback, use --group or --all.", order.ID)
 	if err := a.ImportEvidence(ctx, journal.ListNewProofs(state, options.Evidence)); err != nil {
 		return nil, err
@@ -291,7 +291,7 @@ func (a *Restorer) resumeRestore(ctx context.Context, order *orderRecord, state 
 }
 
 // finishRestore waits for the groups, and reports result together with what interrupted restores have sealed.
-func (a *Restorer) finishRestore(ctx context.Context, state *registry.State, result *RestoreResult, options RestoreOptions) (*RestoreResult, error) {
+func (a *Restorer) finishRestore(ctx context.Context, state *registry.State, result *Result, options Options) (*Result, error) {
 	skipped, err := a.SyncWithJournal(ctx, state)
 	if err != nil {
 		return nil, err

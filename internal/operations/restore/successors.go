@@ -111,7 +111,7 @@ func (a *Restorer) readEndedEpochs() (map[meshclient.EpochName]bool, error) {
 }
 
 // saveRestoreFiles writes the successors of the committees whose highest epoch a restore has sealed, and then result, which it completes.
-func (a *Restorer) saveRestoreFiles(state *registry.State, result *RestoreResult) error {
+func (a *Restorer) saveRestoreFiles(state *registry.State, result *Result) error {
 	view, err := admin.NewRegistryView(state, nil)
 	if err != nil {
 		return err

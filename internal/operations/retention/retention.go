@@ -22,8 +22,8 @@ type Pruner struct{ *reports.Reporter }
 // New returns a pruner that acts through session.
 func New(session *admin.Admin) *Pruner { return &Pruner{reports.New(session)} }
 
-// RetentionOptions select what PruneSupersededEpochs does.
-type RetentionOptions struct {
+// Options select what PruneSupersededEpochs does.
+type Options struct {
 	// Age is how long an epoch is kept after the first acceptance in a later epoch, and after its own last one.
 	Age time.Duration
 	// ExportDirectory, unless empty, gets a new file with the acceptances of the pruned epochs.
@@ -34,8 +34,8 @@ type RetentionOptions struct {
 	Review func([]SupersededEpoch) error
 }
 
-// RetentionResult describes one run of PruneSupersededEpochs.
-type RetentionResult struct {
+// Result describes one run of PruneSupersededEpochs.
+type Result struct {
 	// Epochs were sealed and pruned, or would be in a dry run.
 	Epochs []SupersededEpoch `json:"epochs"`
 	// InUseEpochs are old enough, but they or earlier epochs have a recent acceptance.
@@ -51,7 +51,7 @@ type RetentionResult struct {
 
 // PruneSupersededEpochs seals, exports and prunes the epochs that were superseded more
 // than options.Age ago, in that order. After a failure or an interruption, it can run again.
-func (a *Pruner) PruneSupersededEpochs(ctx context.Context, options RetentionOptions) (result *RetentionResult, err error) {
+func (a *Pruner) PruneSupersededEpochs(ctx context.Context, options Options) (result *Result, err error) {
 	prune := func() (err error) {
 		result, err = a.pruneSupersededEpochs(ctx, options)
 		return err
@@ -68,7 +68,7 @@ func (a *Pruner) PruneSupersededEpochs(ctx context.Context, options RetentionOpt
 	return result, err
 }
 
-func (a *Pruner) pruneSupersededEpochs(ctx context.Context, options RetentionOptions) (*RetentionResult, error) {
+func (a *Pruner) pruneSupersededEpochs(ctx context.Context, options Options) (*Result, error) {
 	state, err := a.FetchRegistryForGroups(ctx)
 	if err != nil {
 		return nil, err
@@ -113,7 +113,7 @@ type retentionRun struct {
 }
 
 // selectEpochs classifies those of sequences whose groups have all answered.
-func (r *retentionRun) selectEpochs(sequences []epochSequence) *RetentionResult {
+func (r *retentionRun) selectEpochs(sequences []epochSequence) *Result {
 	var measured []epochSequence
 	var skipped []string
 	var cause error
@@ -130,7 +130,7 @@ func (r *retentionRun) selectEpochs(sequences []epochSequence) *RetentionResult 
 }
 
 // keepUsedEpochs removes from result.Epochs those that have not expired by the current marks and registry.
-func (r *retentionRun) keepUsedEpochs(ctx context.Context, result *RetentionResult) error {
+func (r *retentionRun) keepUsedEpochs(ctx context.Context, result *Result) error {
 	if err := r.admin.SyncRegistry(ctx, r.state); err != nil {
 		return err
 	}
@@ -160,7 +160,7 @@ func (r *retentionRun) listEpochsUpTo(selected []SupersededEpoch) (epochs []Supe
 }
 
 // narrowSelection is the part of keepUsedEpochs that follows its reads.
-func (r *retentionRun) narrowSelection(result *RetentionResult) (kept []SupersededEpoch) {
+func (r *retentionRun) narrowSelection(result *Result) (kept []SupersededEpoch) {
 	for id := range r.state.GetPlacements(r.firstNewID) {
 		r.ages[id] = epochAge{sinceLastMark: math.MaxInt64} // It was not scanned, so it counts as in use, and supersedes nothing.
 	}

@@ -58,8 +58,8 @@ func listEpochSequences(state *registry.State) []epochSequence {
 }
 
 // classifyEpochs sorts the superseded epochs of sequences into expired, in use and younger than retentionAge.
-func classifyEpochs(sequences []epochSequence, ages epochAges, retentionAge time.Duration) *RetentionResult {
-	result := &RetentionResult{Epochs: []SupersededEpoch{}, InUseEpochs: []SupersededEpoch{}}
+func classifyEpochs(sequences []epochSequence, ages epochAges, retentionAge time.Duration) *Result {
+	result := &Result{Epochs: []SupersededEpoch{}, InUseEpochs: []SupersededEpoch{}}
 	measureRegistration := newRegistrationBound(ages)
 	for _, sequence := range sequences {
 		lastUsedIndex, isInUse := sequence.findLastUsed(ages), false

@@ -26,7 +26,7 @@ func buildSealsAndPrunes(ranges []registry.Range) *registry.Update {
 // The selection may be hours old, so it is checked again under a suspension. A majority of each group
 // answers that check with the suspension on disk, so no later acceptance is possible. The update is
 // valid only while the suspension lasts, so the registry has not changed for those committees either.
-func (r *retentionRun) closeUnusedEpochs(ctx context.Context, result *RetentionResult, buildUpdate func([]registry.Range) *registry.Update) error {
+func (r *retentionRun) closeUnusedEpochs(ctx context.Context, result *Result, buildUpdate func([]registry.Range) *registry.Update) error {
 	for batch := range slices.Chunk(slices.Clone(result.Epochs), registry.MaxSuspendedEpochCount) {
 		if err := r.closeWithRetries(ctx, result, batch, buildUpdate); err != nil {
 			return err
@@ -37,7 +37,7 @@ func (r *retentionRun) closeUnusedEpochs(ctx context.Context, result *RetentionR
 
 // closeWithRetries is closeUnusedEpochs for batch. A change to one committee ends the suspension of all, so it then halves
 // the batch, and finally skips a committee that changes during every check.
-func (r *retentionRun) closeWithRetries(ctx context.Context, result *RetentionResult, batch []SupersededEpoch, buildUpdate func([]registry.Range) *registry.Update) error {
+func (r *retentionRun) closeWithRetries(ctx context.Context, result *Result, batch []SupersededEpoch, buildUpdate func([]registry.Range) *registry.Update) error {
 	batch = slices.DeleteFunc(slices.Clone(batch), func(epoch SupersededEpoch) bool { return slices.Contains(result.SkippedCommittees, epoch.Committee) })
 	for attempt := 1; len(batch) > 0; attempt++ {
 		// The random half tells concurrent commands apart.
@@ -90,7 +90,7 @@ func splitByCommittee(epochs []SupersededEpoch) (first, second []SupersededEpoch
 }
 
 // skipCommittee removes from result.Epochs those of name that are not pruned.
-func (r *retentionRun) skipCommittee(result *RetentionResult, name string, cause error) {
+func (r *retentionRun) skipCommittee(result *Result, name string, cause error) {
 	result.SkippedCommittees, result.SkipCause = append(result.SkippedCommittees, name), cmp.Or(result.SkipCause, cause)
 	result.Epochs = slices.DeleteFunc(slices.Clone(result.Epochs), func(epoch SupersededEpoch) bool {
 		return epoch.Committee == name && !r.state.FindEpochByID(epoch.id).IsPruned(registry.AllRounds)
@@ -98,7 +98,7 @@ func (r *retentionRun) skipCommittee(result *RetentionResult, name string, cause
 }
 
 // closeBatch is one attempt of closeUnusedEpochs for a part of result.Epochs.
-func (r *retentionRun) closeBatch(ctx context.Context, result *RetentionResult, batch []SupersededEpoch, id uint64, buildUpdate func([]registry.Range) *registry.Update) error {
+func (r *retentionRun) closeBatch(ctx context.Context, result *Result, batch []SupersededEpoch, id uint64, buildUpdate func([]registry.Range) *registry.Update) error {
 	if _, err := r.admin.Apply(ctx, &registry.Update{Suspension: registry.Suspension{ID: id, Epochs: listWholeRanges(batch)}}); err != nil {
 		return err
 	}

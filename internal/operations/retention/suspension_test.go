@@ -44,7 +44,7 @@ func TestPartlyPrunedEpochExpiresOnlyOnceItIsSealed(t *testing.T) {
 }
 
 func TestSkipCauseBelongsToTheFirstSkippedCommittee(t *testing.T) {
-	run, result := new(retentionRun), new(RetentionResult)
+	run, result := new(retentionRun), new(Result)
 	for _, name := range []string{"eur", "usd"} {
 		run.skipCommittee(result, name, errors.New(name))
 	}

@@ -33,7 +33,7 @@ func TestRegistryOwnerWithALogOfItsOwnGetsNoOrder(t *testing.T) {
 
 func TestOnlyARecentRestoreIsResumed(t *testing.T) {
 	start, state := time.Unix(1_800_000_000, 0), registry.NewState(registry.Genesis{GroupCount: 1})
-	order := &orderRecord{ID: uint64(start.UnixNano()), Plan: RestoreResult{Groups: []topology.GroupID{0}}}
+	order := &orderRecord{ID: uint64(start.UnixNano()), Plan: Result{Groups: []topology.GroupID{0}}}
 	require.NoError(t, order.checkResumable(state, start.Add(maxResumptionAge)))
 	require.ErrorContains(t, order.checkResumable(state, start.Add(maxResumptionAge+time.Second)), "older than")
 }
@@ -64,9 +64,9 @@ func TestRestoreWithAFutureIDIsRepeated(t *testing.T) {
 
 func TestInterruptedRepetitionDoesNotHideTheSealedOrder(t *testing.T) {
 	now, log := time.Unix(1_800_000_000, 0), registrytest.NewLog(t, 2)
-	plan := RestoreResult{Groups: []topology.GroupID{0}, MayLackEpochs: true}
+	plan := Result{Groups: []topology.GroupID{0}, MayLackEpochs: true}
 	sealed, repetition := &orderRecord{ID: 1, Plan: plan}, &orderRecord{ID: 2, Plan: plan}
-	otherGroups := &orderRecord{ID: 2, Plan: RestoreResult{Groups: []topology.GroupID{0, 1}, MayLackEpochs: true}}
+	otherGroups := &orderRecord{ID: 2, Plan: Result{Groups: []topology.GroupID{0, 1}, MayLackEpochs: true}}
 	log.Apply(&registry.Update{Restores: sealed.listRestores()})
 	require.Equal(t, "order before a repetition", findSealedOrder([]*orderRecord{sealed, repetition}, log.State, now), sealed)
 	require.Equal(t, "order before a restore of other groups", findSealedOrder([]*orderRecord{sealed, otherGroups}, log.State, now), nil)

@@ -36,10 +36,10 @@ const (
 
 // orderRecord is the journal's record of a restore, from before its first order is sent.
 type orderRecord struct {
-	FormatVersion  int           `json:"formatVersion"`
-	ID             uint64        `json:"id,string"`
-	MinIncarnation uint64        `json:"minIncarnation,string"`
-	Plan           RestoreResult `json:"plan"`
+	FormatVersion  int    `json:"formatVersion"`
+	ID             uint64 `json:"id,string"`
+	MinIncarnation uint64 `json:"minIncarnation,string"`
+	Plan           Result `json:"plan"`
 	// BootIDs has those of the nodes that answered for the plan. Earlier releases omit it.
 	BootIDs map[topology.NodeID]uint64 `json:"bootIds,omitempty"`
 	// PlanTime is when BootIDs was filled. Earlier releases omit it.

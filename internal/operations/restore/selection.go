@@ -27,7 +27,7 @@ var (
 )
 
 // selectRestoreGroups returns the groups that options name, and those that nothing but a restore can reactivate.
-func (a *Restorer) selectRestoreGroups(statuses []meshclient.StatusReply, options RestoreOptions) ([]topology.GroupID, error) {
+func (a *Restorer) selectRestoreGroups(statuses []meshclient.StatusReply, options Options) ([]topology.GroupID, error) {
 	groups := a.ListGroups()
 	for _, group := range options.Groups {
 		if err := a.CheckGroupExists(group); err != nil {
@@ -88,7 +88,7 @@ func (a *Restorer) checkSelectionCurrent(ctx context.Context, statuses []meshcli
 		others := slices.DeleteFunc(slices.Clone(statuses), func(status meshclient.StatusReply) bool { return a.Layout.Group(status.Node) == topology.RegistryGroup })
 		statuses = append(a.FetchStatuses(ctx, a.ListOwners(topology.RegistryGroup)), others...)
 	}
-	groups, err := a.selectRestoreGroups(statuses, RestoreOptions{Groups: selected})
+	groups, err := a.selectRestoreGroups(statuses, Options{Groups: selected})
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ type logApprover struct {
 	// index must include the registry owners' received files.
 	index   *journal.Index
 	groups  []topology.GroupID
-	options RestoreOptions
+	options Options
 	// proven is the longest log that has passed. Nodes that restart need its approval again.
 	proven *registry.State
 }

@@ -21,7 +21,7 @@ type restoreRun struct {
 	*admin.Replayer
 	// index must be older than the state. See reconcileJournal.
 	index  *journal.Index
-	result RestoreResult
+	result Result
 	// open has the epochs that were not entirely sealed before the run, and epochCount the ID of the next one.
 	open       map[meshclient.EpochName]bool
 	epochCount uint32
@@ -29,7 +29,7 @@ type restoreRun struct {
 
 func newRestoreRun(replayer *admin.Replayer, index *journal.Index, groups []topology.GroupID) *restoreRun {
 	state := replayer.State
-	r := &restoreRun{Replayer: replayer, index: index, result: RestoreResult{Groups: groups}, open: map[meshclient.EpochName]bool{}, epochCount: state.EpochCount()}
+	r := &restoreRun{Replayer: replayer, index: index, result: Result{Groups: groups}, open: map[meshclient.EpochName]bool{}, epochCount: state.EpochCount()}
 	r.result.MayLackEpochs = slices.Contains(groups, topology.RegistryGroup)
 	for _, placement := range state.GetPlacements(0) {
 		if !state.FindEpoch(placement.Committee, placement.Epoch).IsSealed(registry.AllRounds) {
@@ -209,19 +209,19 @@ func (r *restoreRun) addSkipped(skipped []admin.SkippedEntry) {
 }
 
 // addSealedEpochs keeps the highest epoch of each committee.
-func (r *RestoreResult) addSealedEpochs(names []meshclient.EpochName) {
+func (r *Result) addSealedEpochs(names []meshclient.EpochName) {
 	highest := map[string]uint64{}
 	for _, name := range slices.Concat(r.SealedEpochs, names) {
 		highest[name.Committee] = max(highest[name.Committee], name.Epoch)
 	}
 	r.SealedEpochs = []meshclient.EpochName{}
 	for _, committee := range slices.Sorted(maps.Keys(highest)) {
-		r.SealedEpochs = append(r.SealedEpochs, meshclient.EpochName{committee, highest[committee]})
+		r.SealedEpochs = append(r.SealedEpochs, meshclient.EpochName{Committee: committee, Epoch: highest[committee]})
 	}
 }
 
 // checkActivatedGroupsReady fails if the restore would let new epochs use a group that ActivateGroups would not.
-func (a *Restorer) checkActivatedGroupsReady(statuses []meshclient.StatusReply, plan *RestoreResult) error {
+func (a *Restorer) checkActivatedGroupsReady(statuses []meshclient.StatusReply, plan *Result) error {
 	for _, owner := range a.ListOwners(plan.ActivatedGroups...) {
 		isReady := slices.ContainsFunc(statuses, func(status meshclient.StatusReply) bool { return status.Node == owner && status.Response.GetReady() })
 		if group := a.Layout.Group(owner); !isReady && !slices.Contains(plan.Groups, group) {
