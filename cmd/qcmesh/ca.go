@@ -75,7 +75,7 @@ func newRequestCommand(global *globalOptions) *cobra.Command {
 	}
 	extraHosts := addExtraHostFlag(command)
 	return global.bindAdminWith(admin.OpenOffline, command, func(_ context.Context, mesh *membership.Manager, directories []string) error {
-		if err := keys.New(mesh).AddExtraHosts(*extraHosts); err != nil {
+		if err := mesh.Mesh.AddExtraHosts(*extraHosts); err != nil {
 			return err
 		}
 		requests, err := keys.New(mesh).RequestCertificates(directories)

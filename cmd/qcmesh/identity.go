@@ -66,7 +66,7 @@ func newRenewCommand(global *globalOptions) *cobra.Command {
 	}
 	validity, extraHosts := addValidityFlag(command), addExtraHostFlag(command)
 	return global.bindAdminWith(admin.OpenOffline, command, func(_ context.Context, mesh *membership.Manager, directories []string) error {
-		if err := keys.New(mesh).AddExtraHosts(*extraHosts); err != nil {
+		if err := mesh.Mesh.AddExtraHosts(*extraHosts); err != nil {
 			return err
 		}
 		renewed, err := keys.New(mesh).RenewIdentities(directories, *validity)

@@ -4,6 +4,8 @@ package admin
 
 import (
 	"context"
+	"crypto/hmac"
+	"crypto/sha256"
 	"fmt"
 	"path/filepath"
 	"sync/atomic"
@@ -90,4 +92,22 @@ func (a *Admin) GetMeshName() string { return a.Mesh.Authority.Mesh }
 // OpenWithoutAuthorityKey is Open for a rotation of that key.
 func OpenWithoutAuthorityKey(meshDirectory string) (*Admin, error) {
 	return openWith(meshdirectory.LoadMeshWithoutKeys, meshDirectory)
+}
+
+// OpenOffline is Open for operations on certificates and CAs only. It reads neither the authority's
+// key nor the administrator's own identity, so that it can replace a lost identity.
+func OpenOffline(meshDirectory string) (*Admin, error) {
+	mesh, err := meshdirectory.LoadMeshWithoutKeys(meshDirectory)
+	if err != nil {
+		return nil, err
+	}
+	return New(mesh, meshclient.NewOffline(mesh)), nil
+}
+
+// DeriveSecret returns a secret for purpose that is the same in every copy of the
+// admin directory. It reveals nothing about the authority's key.
+func (a *Admin) DeriveSecret(purpose string) []byte {
+	mac := hmac.New(sha256.New, a.Mesh.Authority.PrivateKey.Seed())
+	mac.Write([]byte("qcmesh/derived-secret/v1\n" + purpose))
+	return mac.Sum(nil)
 }

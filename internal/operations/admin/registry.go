@@ -4,8 +4,12 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
@@ -229,4 +233,37 @@ func (a *Admin) SendUpdate(ctx context.Context, signed authority.Signed) error {
 
 func (a *Admin) sendUpdateRequest(ctx context.Context, request *qcmeshv1.ApplyUpdateRequest) error {
 	return meshclient.CallUntilStored(ctx, &a.Observer, meshclient.NodeClient.ApplyUpdate, request)
+}
+
+// PreviewUpdate validates update, and returns what Apply would change. It signs nothing.
+func (a *Admin) PreviewUpdate(ctx context.Context, update *registry.Update) (effects *registryfile.Effects, warnings []string, err error) {
+	state, err := a.FetchRegistry(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	_, warnings, err = registryfile.Plan(state, update, func(planned *registryfile.Effects) error {
+		effects = planned
+		return nil
+	})
+	return effects, warnings, err
+}
+
+// getSettingsPath returns the config.json that a command reads in meshDirectory.
+func getSettingsPath(meshDirectory string) string {
+	if meshdirectory.HasAdminDirectory(meshDirectory) {
+		return filepath.Join(meshdirectory.GetAdminDirectory(meshDirectory), config.SettingsFile)
+	}
+	return filepath.Join(meshdirectory.GetClientDirectory(meshDirectory), config.SettingsFile)
+}
+
+// describeGenesisMismatch names the settings that can make a correct registry log fail its check, because its hash chain starts from them.
+func (a *Admin) describeGenesisMismatch(ctx context.Context) string {
+	path, local := getSettingsPath(a.Mesh.Directory), a.Mesh.Genesis
+	switch remote, err := a.FetchTopology(ctx); {
+	case err == nil && remote.Mesh != local.Anchor.Mesh:
+		return fmt.Sprintf(`"mesh" in %s is %q, but the nodes have %q`, path, local.Anchor.Mesh, remote.Mesh)
+	case err == nil && int(remote.Replicas) != local.Replicas && remote.GrowthStep == 0:
+		return fmt.Sprintf(`"replicas" in %s is %d, but the nodes have %d`, path, local.Replicas, remote.Replicas)
+	}
+	return fmt.Sprintf(`the log starts from "authorityPublicKey", "recoveryPublicKey" and "initialGroupCount", so check that %s has the nodes' values`, path)
 }

@@ -87,7 +87,7 @@ func (j *Index) getMarkerPath(c Confirmation, suffix string) string {
 	return filepath.Join(j.Directory, fmt.Sprintf("%012d-%s-%s%s", c.LogSize, c.head, c.Hash, suffix))
 }
 
-// AddConfirmation does not sync the directory. RestoreID is the highest in the log that holds the update.
+// AddConfirmation does not sync the directory. restoreID is the highest in the log that holds the update.
 func (j *Index) AddConfirmation(marker Confirmation, restoreID uint64, isApplied bool) error {
 	if j.Confirmed[marker] {
 		return nil

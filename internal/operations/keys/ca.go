@@ -105,9 +105,6 @@ func (a *Manager) waitForAnswers(ctx context.Context) error {
 	})
 }
 
-// AddExtraHosts makes all later node certificates and signing requests include hosts.
-func (a *Manager) AddExtraHosts(hosts []string) error { return a.Mesh.AddExtraHosts(hosts) }
-
 // RequestCertificates is RenewIdentities for an external CA.
 func (a *Manager) RequestCertificates(directories []string) ([]SigningRequest, error) {
 	if len(directories) == 0 {

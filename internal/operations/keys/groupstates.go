@@ -116,13 +116,19 @@ func (a *Manager) fetchLostEntries(ctx context.Context, statuses []meshclient.St
 			continue
 		}
 		isCounted := map[loggedEntry]bool{}
-		if err := a.visitReceivedEntries(ctx, owner, func(received *qcmeshv1.ReceivedEntry) {
-			entry := loggedEntry{received.Checkpoint.GetSize(), string(received.Entry)}
-			if received.Checkpoint != nil && !admin.ContainsCheckpoint(state, received.Checkpoint) && !isCounted[entry] {
-				isCounted[entry] = true
-				ownerCounts[entry]++
+		// One timeout covers all pages, so that a faulty owner cannot delay a rotation forever.
+		ctx, cancel := a.StartTimeout(ctx)
+		err := a.ReadReceivedUpdates(ctx, owner, func(_ topology.NodeID, page *qcmeshv1.ListReceivedUpdatesResponse) error {
+			for _, received := range page.Entries {
+				entry := loggedEntry{received.Checkpoint.GetSize(), string(received.Entry)}
+				if received.Checkpoint != nil && !admin.ContainsCheckpoint(state, received.Checkpoint) && !isCounted[entry] {
+					isCounted[entry] = true
+					ownerCounts[entry]++
+				}
 			}
-		}); err != nil {
+			return nil
+		})
+		if cancel(); err != nil {
 			a.ReportProgress("warning: cannot read received-updates/ of %s: %v", owner, err)
 		}
 	}
@@ -135,23 +141,4 @@ func (a *Manager) fetchLostEntries(ctx context.Context, statuses []meshclient.St
 		}
 	}
 	return entries
-}
-
-// visitReceivedEntries has one timeout for all pages, so that a faulty owner cannot delay a rotation forever.
-func (a *Manager) visitReceivedEntries(ctx context.Context, owner topology.NodeID, visit func(*qcmeshv1.ReceivedEntry)) error {
-	ctx, cancel := a.StartTimeout(ctx)
-	defer cancel()
-	for request := new(qcmeshv1.ListReceivedUpdatesRequest); ; {
-		page, err := meshclient.CallAny(ctx, &a.Observer, []topology.NodeID{owner}, meshclient.NodeClient.ListReceivedUpdates, request)
-		if err != nil {
-			return err
-		}
-		for _, received := range page.Entries {
-			visit(received)
-		}
-		if page.NextPageToken == "" {
-			return nil
-		}
-		request = &qcmeshv1.ListReceivedUpdatesRequest{PageToken: page.NextPageToken}
-	}
 }

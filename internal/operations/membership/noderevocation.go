@@ -67,7 +67,8 @@ func (a *Manager) CheckReplacedMachines(groups []topology.GroupID, confirmedStop
 		unconfirmed := slices.DeleteFunc(a.ListOwners(group), func(id topology.NodeID) bool {
 			return !a.Addresses.Find(id).Keys.MayStillRun || slices.Contains(confirmedStopped, id)
 		})
-		if len(unconfirmed) >= a.Layout.Majority() {
+		// A machine from before a growth still counts the initial owners.
+		if len(unconfirmed) >= (topology.Layout{Replicas: a.Mesh.Genesis.Replicas}).Majority() {
 			for _, id := range unconfirmed {
 				names = append(names, id.String())
 			}

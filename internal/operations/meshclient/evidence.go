@@ -96,3 +96,17 @@ func (o *Observer) ImportEvidence(ctx context.Context, proofs []*certificate.Evi
 	}
 	return nil
 }
+
+// ReadReceivedUpdates passes to visit each page of the files in received-updates/ of owner.
+func (o *Observer) ReadReceivedUpdates(ctx context.Context, owner topology.NodeID, visit func(topology.NodeID, *qcmeshv1.ListReceivedUpdatesResponse) error) error {
+	for request := new(qcmeshv1.ListReceivedUpdatesRequest); ; {
+		page, err := CallAny(ctx, o, []topology.NodeID{owner}, NodeClient.ListReceivedUpdates, request)
+		if err != nil {
+			return err
+		}
+		if err := visit(owner, page); err != nil || page.NextPageToken == "" {
+			return err
+		}
+		request = &qcmeshv1.ListReceivedUpdatesRequest{PageToken: page.NextPageToken}
+	}
+}

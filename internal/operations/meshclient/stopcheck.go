@@ -22,19 +22,12 @@ type StopCheck struct {
 // CheckSafeToStop tests whether the node's ready peers that reach each other suffice both to
 // decide without it and to let it recover afterwards.
 func (o *Observer) CheckSafeToStop(ctx context.Context, id topology.NodeID) StopCheck {
-	group := o.Layout.Group(id)
-	var owners []StatusReply
-	for current, isNewer := *o, true; isNewer; {
-		owners = current.fetchStatusesWith(ctx, o.ListOwners(group), &qcmeshv1.GetStatusRequest{ProbePeers: true})
-		var err error
-		if isNewer, err = current.fetchNewerAddresses(ctx, owners); err != nil {
-			return StopCheck{Node: id.String(), Reason: err.Error()}
-		}
+	listOwners := func(current *Observer) []topology.NodeID { return current.ListOwners(o.GetGroup(id)) }
+	current, owners, err := o.surveyNodes(ctx, listOwners, &qcmeshv1.GetStatusRequest{ProbePeers: true})
+	if err != nil {
+		return StopCheck{Node: id.String(), Reason: err.Error()}
 	}
-	if mismatch := describeProtocolMismatch(owners); mismatch != "" {
-		return StopCheck{Node: id.String(), Reason: mismatch}
-	}
-	return o.checkPeersSuffice(id, owners)
+	return current.checkPeersSuffice(id, owners)
 }
 
 // HasDomain reports whether a known host or site has name.
@@ -45,14 +38,10 @@ func (o *Observer) HasDomain(name string) bool {
 
 // CheckDomainSafeToStop is CheckSafeToStop for all nodes of the host or site name together.
 func (o *Observer) CheckDomainSafeToStop(ctx context.Context, name string) (StopCheck, error) {
-	check, current := StopCheck{Node: name}, *o
-	var statuses []StatusReply
-	for isNewer := true; isNewer; {
-		statuses = current.fetchStatusesWith(ctx, current.ListNodes(), &qcmeshv1.GetStatusRequest{ProbePeers: true})
-		var err error
-		if isNewer, err = current.fetchNewerAddresses(ctx, statuses); err != nil {
-			return check, err
-		}
+	check := StopCheck{Node: name}
+	current, statuses, err := o.surveyNodes(ctx, (*Observer).ListNodes, &qcmeshv1.GetStatusRequest{ProbePeers: true})
+	if err != nil {
+		return check, err
 	}
 	ids, err := meshdirectory.FailureDomain{HostName: name, Site: name}.SelectNodes(&current.Addresses)
 	if err != nil {
@@ -66,9 +55,7 @@ func (o *Observer) CheckDomainSafeToStop(ctx context.Context, name string) (Stop
 			continue
 		}
 		groupCount++
-		if mismatch := describeProtocolMismatch(owners); mismatch != "" {
-			failures = append(failures, mismatch)
-		} else if groupCheck := current.checkPeersSuffice(owners[index].Node, owners, ids...); !groupCheck.SafeToStop {
+		if groupCheck := current.checkPeersSuffice(owners[index].Node, owners, ids...); !groupCheck.SafeToStop {
 			failures = append(failures, groupCheck.Reason)
 		}
 	}
@@ -82,7 +69,10 @@ func (o *Observer) CheckDomainSafeToStop(ctx context.Context, name string) (Stop
 
 // checkPeersSuffice omits id and alsoStopped from owners, which are those of the group of id.
 func (o *Observer) checkPeersSuffice(id topology.NodeID, owners []StatusReply, alsoStopped ...topology.NodeID) StopCheck {
-	group := o.Layout.Group(id)
+	if mismatch := describeProtocolMismatch(owners); mismatch != "" {
+		return StopCheck{Node: id.String(), Reason: mismatch}
+	}
+	group := o.GetGroup(id)
 	peers := slices.DeleteFunc(slices.Clone(owners), func(owner StatusReply) bool { return owner.Node == id || slices.Contains(alsoStopped, owner.Node) })
 	connected := ListAnswering(findConnectedSet(ListReady(peers)))
 	var unready []string

@@ -28,8 +28,13 @@ type bookSource struct {
 // SurveyMesh returns a copy of o with the newest address book that any node has, and the
 // statuses of that book's nodes. With an error, it returns those of the last book that it could read.
 func (o *Observer) SurveyMesh(ctx context.Context) (*Observer, []StatusReply, error) {
+	return o.surveyNodes(ctx, (*Observer).ListNodes, new(qcmeshv1.GetStatusRequest))
+}
+
+// surveyNodes is SurveyMesh for the nodes that listNodes selects from each book.
+func (o *Observer) surveyNodes(ctx context.Context, listNodes func(*Observer) []topology.NodeID, request *qcmeshv1.GetStatusRequest) (*Observer, []StatusReply, error) {
 	for current := *o; ; {
-		statuses := current.FetchStatuses(ctx, current.ListNodes())
+		statuses := current.fetchStatusesWith(ctx, listNodes(&current), request)
 		if isNewer, err := current.fetchNewerAddresses(ctx, statuses); err != nil || !isNewer {
 			return &current, statuses, err
 		}

@@ -37,7 +37,7 @@ type archiveSurvey struct {
 type archivedUpdate struct {
 	// holders has the slots of the owners with any file of it, and loggers those whose logs have held it.
 	holders, loggers bitset.Set
-	// LogSize is the size of the shortest log that may have it.
+	// logSize is the size of the shortest log that may have it.
 	logSize                         uint64
 	isSuperseded, onlyLowersWeights bool
 }
@@ -98,7 +98,7 @@ func onlyLowersWeights(update registry.Update) bool {
 	return !hasFacts(update)
 }
 
-// AddPage ignores damaged files, which collectReceivedFiles reports.
+// addPage ignores damaged files, which collectReceivedFiles reports.
 func (s *archiveSurvey) addPage(owner topology.NodeID, page *qcmeshv1.ListReceivedUpdatesResponse) error {
 	slot := bitset.Only(s.admin.Layout.Slot(owner))
 	for _, signed := range page.SignedUpdates {

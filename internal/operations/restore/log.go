@@ -138,7 +138,7 @@ func (p *logApprover) countUnknownUpdates(ctx context.Context, statuses []meshcl
 	return count, nil
 }
 
-// countHolders counts the registry owners whose log has the first LogSize entries of reader's.
+// countHolders counts the registry owners whose log has the first logSize entries of reader's.
 func (p *logApprover) countHolders(statuses []meshclient.StatusReply, reader *admin.LogReader, logSize uint64) (count int) {
 	for _, status := range statuses {
 		checkpoint := status.Response.Checkpoint

@@ -24,7 +24,7 @@ type receivedFiles struct {
 	index       *journal.Index
 	proofs      []*certificate.Evidence
 	isCollected map[certificate.PublicKey]bool
-	// RestoreIDs has, for each signer whose proof was logged, the highest restore ID in a log that held a proof against it.
+	// restoreIDs has, for each signer whose proof was logged, the highest restore ID in a log that held a proof against it.
 	restoreIDs map[certificate.PublicKey]uint64
 	// supersededAt lists the owners whose logs have held an update of an earlier authority generation.
 	supersededAt map[journal.UpdateHash][]topology.NodeID
@@ -65,30 +65,20 @@ func (r *receivedFiles) checkProofsLogged(state *registry.State) error {
 	return nil
 }
 
-// readReceivedPages passes to AddPage all files of the registry owners that answered in statuses.
+// readReceivedPages passes to addPage all files of the registry owners that answered in statuses.
 func (a *Restorer) readReceivedPages(ctx context.Context, statuses []meshclient.StatusReply, addPage func(topology.NodeID, *qcmeshv1.ListReceivedUpdatesResponse) error) error {
 	for _, owner := range a.ListOwners(topology.RegistryGroup) {
 		if meshclient.FindStatus(statuses, owner).Err != nil {
 			continue
 		}
-		for request := new(qcmeshv1.ListReceivedUpdatesRequest); ; {
-			page, err := meshclient.CallAny(ctx, &a.Observer, []topology.NodeID{owner}, meshclient.NodeClient.ListReceivedUpdates, request)
-			if err == nil {
-				err = addPage(owner, page)
-			}
-			if err != nil {
-				return fmt.Errorf("collect the received updates: %w", err)
-			}
-			if page.NextPageToken == "" {
-				break
-			}
-			request = &qcmeshv1.ListReceivedUpdatesRequest{PageToken: page.NextPageToken}
+		if err := a.ReadReceivedUpdates(ctx, owner, addPage); err != nil {
+			return fmt.Errorf("collect the received updates: %w", err)
 		}
 	}
 	return nil
 }
 
-// AddPage sorts the updates that no log is known to have held after LogSize.
+// addPage sorts the updates that no log is known to have held after logSize.
 func (r *receivedFiles) addPage(owner topology.NodeID, page *qcmeshv1.ListReceivedUpdatesResponse, logSize uint64) error {
 	a := r.admin
 	reportDamage := func(cause any) {

@@ -3,7 +3,6 @@ package restore
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -64,15 +63,7 @@ func (a *Restorer) selectResumeGroups(ctx context.Context, groups []topology.Gro
 	if err := a.UseNewestAddresses(ctx); err != nil || len(groups) == 0 {
 		return a.ListGroups(), err
 	}
-	for _, group := range groups {
-		if err := a.CheckGroupExists(group); err != nil {
-			return nil, err
-		}
-		if a.IsRetired(group) {
-			return nil, fmt.Errorf("group %d is retired", group)
-		}
-	}
-	return slices.Compact(slices.Sorted(slices.Values(groups))), nil
+	return slices.Compact(slices.Sorted(slices.Values(groups))), a.checkGroupsActive(groups)
 }
 
 // waitForRecoveryResults returns the owners' statuses once each of groups decides or waits for an operator.

@@ -29,13 +29,8 @@ var (
 // selectRestoreGroups returns the groups that options name, and those that nothing but a restore can reactivate.
 func (a *Restorer) selectRestoreGroups(statuses []meshclient.StatusReply, options Options) ([]topology.GroupID, error) {
 	groups := a.ListGroups()
-	for _, group := range options.Groups {
-		if err := a.CheckGroupExists(group); err != nil {
-			return nil, err
-		}
-		if a.IsRetired(group) {
-			return nil, fmt.Errorf("group %d is retired, so it has nothing to restore", group)
-		}
+	if err := a.checkGroupsActive(options.Groups); err != nil {
+		return nil, err
 	}
 	// The requests of fewer owners may be outdated, and without those owners the group still decides.
 	// Counting known-stale disks would also select a group that is refilling from intact peers.
@@ -59,6 +54,18 @@ func (a *Restorer) selectRestoreGroups(statuses []meshclient.StatusReply, option
 		return nil, errNoGroupWaits
 	}
 	return groups, nil
+}
+
+func (a *Restorer) checkGroupsActive(groups []topology.GroupID) error {
+	for _, group := range groups {
+		if err := a.CheckGroupExists(group); err != nil {
+			return err
+		}
+		if a.IsRetired(group) {
+			return fmt.Errorf("group %d is retired, so it has nothing to restore or resume", group)
+		}
+	}
+	return nil
 }
 
 // checkNoneAwaitsResume fails if a group that is not selected waits for a statement. Sealing it might be

@@ -86,7 +86,7 @@ type periodScans struct {
 	isPrunedTimeUnknown bool
 }
 
-// ScanGroup is Admin.ScanGroup, but fails only if ctx ends.
+// scanGroup is Admin.scanGroup, but fails only if ctx ends.
 func (p *periodScans) scanGroup(ctx context.Context, scan reports.GroupScan) (quorum.Slots, error) {
 	var prunedTimes []int64
 	visit := scan.Visit

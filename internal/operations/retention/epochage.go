@@ -44,7 +44,7 @@ func (e epochAges) addAge(id uint32, age epochAge) {
 	e[id] = age
 }
 
-// AddPage measures the times in an owner's page against that owner's own clock.
+// addPage measures the times in an owner's page against that owner's own clock.
 func (e epochAges) addPage(page *qcmeshv1.ScanMarksResponse) {
 	measureAge := func(unixMilli int64) time.Duration {
 		return max(time.UnixMilli(page.UnixTimeMs).Sub(time.UnixMilli(unixMilli)), 0)
