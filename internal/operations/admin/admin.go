@@ -4,14 +4,11 @@ package admin
 
 import (
 	"context"
-	"crypto/hmac"
-	"crypto/sha256"
 	"fmt"
 	"path/filepath"
 	"sync/atomic"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/operations/journal"
 	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
@@ -83,9 +80,6 @@ func openObserver(ctx context.Context, meshDirectory string, options meshclient.
 	return meshclient.Discover(ctx, meshDirectory, options, needsMajority)
 }
 
-// CA returns the mesh's certificate authority.
-func (a *Admin) CA() *ca.CA { return a.Mesh.CA }
-
 // Mesh returns the mesh's name.
 func (a *Admin) GetMeshName() string { return a.Mesh.Authority.Mesh }
 
@@ -102,12 +96,4 @@ func OpenOffline(meshDirectory string) (*Admin, error) {
 		return nil, err
 	}
 	return New(mesh, meshclient.NewOffline(mesh)), nil
-}
-
-// DeriveSecret returns a secret for purpose that is the same in every copy of the
-// admin directory. It reveals nothing about the authority's key.
-func (a *Admin) DeriveSecret(purpose string) []byte {
-	mac := hmac.New(sha256.New, a.Mesh.Authority.PrivateKey.Seed())
-	mac.Write([]byte("qcmesh/derived-secret/v1\n" + purpose))
-	return mac.Sum(nil)
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
-	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/journal"
@@ -225,7 +224,7 @@ func (a *Admin) appendEntryUpdates(index *journal.Index, startIndex uint64, entr
 			return err
 		}
 		for indexInEntry, signed := range entry.Updates {
-			if !a.HasCurrentSignature(signed) {
+			if !a.Mesh.HasCurrentSignature(signed) {
 				continue
 			}
 			if err := index.AppendIfMissing(startIndex+uint64(offset), indexInEntry, signed); err != nil {
@@ -234,10 +233,4 @@ func (a *Admin) appendEntryUpdates(index *journal.Index, startIndex uint64, entr
 		}
 	}
 	return nil
-}
-
-// HasCurrentSignature is required of an update that no log vouches for. One of an earlier
-// generation may be from a stolen key, and a restore would sign it with the current one.
-func (a *Admin) HasCurrentSignature(signed authority.Signed) bool {
-	return authority.GetChain(signed).CheckExtends(a.Mesh.Authority.Chain) == nil
 }

@@ -38,7 +38,7 @@ func ImportLog(a *admin.Admin, source registryexport.Prefix, state *registry.Sta
 	}
 	if !acceptsSuperseded {
 		err := visitMissingUpdates(source, state, index, func(_ uint64, _ int, signed authority.Signed) error {
-			if !a.HasCurrentSignature(signed) {
+			if !a.Mesh.HasCurrentSignature(signed) {
 				return ErrSupersededUpdates
 			}
 			return nil

@@ -27,7 +27,7 @@ func (o *Observer) CheckSafeToStop(ctx context.Context, id topology.NodeID) Stop
 	if err != nil {
 		return StopCheck{Node: id.String(), Reason: err.Error()}
 	}
-	return current.checkPeersSuffice(id, owners)
+	return current.checkGroup(id, owners)
 }
 
 // HasDomain reports whether a known host or site has name.
@@ -55,7 +55,7 @@ func (o *Observer) CheckDomainSafeToStop(ctx context.Context, name string) (Stop
 			continue
 		}
 		groupCount++
-		if groupCheck := current.checkPeersSuffice(owners[index].Node, owners, ids...); !groupCheck.SafeToStop {
+		if groupCheck := current.checkGroup(owners[index].Node, owners, ids...); !groupCheck.SafeToStop {
 			failures = append(failures, groupCheck.Reason)
 		}
 	}
@@ -67,11 +67,16 @@ func (o *Observer) CheckDomainSafeToStop(ctx context.Context, name string) (Stop
 	return check, nil
 }
 
-// checkPeersSuffice omits id and alsoStopped from owners, which are those of the group of id.
-func (o *Observer) checkPeersSuffice(id topology.NodeID, owners []StatusReply, alsoStopped ...topology.NodeID) StopCheck {
+// checkGroup is checkPeersSuffice that also fails if an owner speaks another peer protocol than this binary.
+func (o *Observer) checkGroup(id topology.NodeID, owners []StatusReply, alsoStopped ...topology.NodeID) StopCheck {
 	if mismatch := describeProtocolMismatch(owners); mismatch != "" {
 		return StopCheck{Node: id.String(), Reason: mismatch}
 	}
+	return o.checkPeersSuffice(id, owners, alsoStopped...)
+}
+
+// checkPeersSuffice omits id and alsoStopped from owners, which are those of the group of id.
+func (o *Observer) checkPeersSuffice(id topology.NodeID, owners []StatusReply, alsoStopped ...topology.NodeID) StopCheck {
 	group := o.GetGroup(id)
 	peers := slices.DeleteFunc(slices.Clone(owners), func(owner StatusReply) bool { return owner.Node == id || slices.Contains(alsoStopped, owner.Node) })
 	connected := ListAnswering(findConnectedSet(ListReady(peers)))

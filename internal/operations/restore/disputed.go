@@ -126,7 +126,7 @@ func (s *archiveSurvey) findUpdate(signed authority.Signed) *archivedUpdate {
 	if s.updates[hash] == nil && s.index.UpdateNames[hash] == "" {
 		var update registry.Update
 		if s.admin.Mesh.Genesis.Anchor.Open(signed, &update) == nil && hasFacts(update) {
-			s.updates[hash] = &archivedUpdate{logSize: 1, isSuperseded: !s.admin.HasCurrentSignature(signed), onlyLowersWeights: onlyLowersWeights(update)}
+			s.updates[hash] = &archivedUpdate{logSize: 1, isSuperseded: !s.admin.Mesh.HasCurrentSignature(signed), onlyLowersWeights: onlyLowersWeights(update)}
 		}
 	}
 	return s.updates[hash]

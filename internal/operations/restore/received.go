@@ -97,7 +97,7 @@ func (r *receivedFiles) addPage(owner topology.NodeID, page *qcmeshv1.ListReceiv
 	for _, signed := range page.SignedUpdates {
 		if err := r.checkUpdate(signed); err != nil {
 			reportDamage(err)
-		} else if hash := journal.HashUpdate(signed); !a.HasCurrentSignature(signed) {
+		} else if hash := journal.HashUpdate(signed); !a.Mesh.HasCurrentSignature(signed) {
 			r.supersededAt[hash] = slices.Clip(r.supersededAt[hash]) // lists it, without this owner
 		} else if err := r.index.AppendIfMissing(logSize, 0, signed); err != nil {
 			return err
@@ -154,7 +154,7 @@ func (r *receivedFiles) addEntry(owner topology.NodeID, received *qcmeshv1.Recei
 	checkpoint := registry.Checkpoint{Size: received.Checkpoint.Size, Head: [32]byte(received.Checkpoint.HeadHash)}
 	for indexInEntry, signed := range entry.Updates {
 		hash := journal.HashUpdate(signed)
-		if r.index.UpdateNames[hash] == "" && !r.admin.HasCurrentSignature(signed) {
+		if r.index.UpdateNames[hash] == "" && !r.admin.Mesh.HasCurrentSignature(signed) {
 			// One node and a stolen key must not suffice to have an update signed with the current key.
 			r.supersededAt[hash] = slices.Compact(append(r.supersededAt[hash], owner))
 			if len(r.supersededAt[hash]) < r.admin.Layout.Majority() {
