@@ -19,7 +19,7 @@ import (
 )
 
 func TestRegistryOwnerWithALogOfItsOwnGetsNoOrder(t *testing.T) {
-	admin := new(Restorer)
+	admin := newOfflineAdmin(t)
 	admin.Layout = topology.Layout{Replicas: 3}
 	var statuses []meshclient.StatusReply
 	for node, head := range []string{"shared", "shared", "abandoned", "lagging"} {
