@@ -36,13 +36,15 @@ func TestNodeWithTwoKeysOfOneGenerationGetsNeither(t *testing.T) {
 
 func TestListForeignNodes(t *testing.T) {
 	listed := Address{API: "api", Peer: "peer", Keys: KeyState{MinGeneration: 2, Hash: KeyHash{1}, MayStillRun: true}}
+	revoked := KeyState{MinGeneration: 3, AwaitsReplacement: true, MayStillRun: true}
 	for name, test := range map[string]struct {
 		change    func(own, other *Address)
 		isForeign bool
 	}{
 		"unchanged":            {func(_, _ *Address) {}, false},
-		"confirmed as stopped": {func(_, other *Address) { other.Keys.MayStillRun = false }, false},
-		"revoked":              {func(_, other *Address) { other.Keys = KeyState{MinGeneration: 3, AwaitsReplacement: true} }, false},
+		"confirmed as stopped": {func(_, other *Address) { other.Keys.MayStillRun = false }, true},
+		"revoked":              {func(_, other *Address) { other.Keys = revoked }, false},
+		"revoked as stopped":   {func(_, other *Address) { other.Keys = KeyState{MinGeneration: 3, AwaitsReplacement: true} }, true},
 		"moved and revoked":    {func(_, other *Address) { other.Peer, other.Keys.AwaitsReplacement = "other", true }, true},
 		"API moved":            {func(_, other *Address) { other.API = "other" }, true},
 		"replaced":             {func(_, other *Address) { other.Keys.MinGeneration = 3 }, true},
