@@ -37,7 +37,7 @@ func TestForwarderCountsNoVoteOfARetiredCA(t *testing.T) {
 		})
 	}
 	waitForVerdict(qcmeshv1.Verdict_VERDICT_ACCEPT)
-	require.NoError(t, ca.WriteTrust(nodeDirectory, mesh.OpenAdmin().CA().GetNewestTrust()))
+	require.NoError(t, ca.WriteTrust(nodeDirectory, mesh.OpenAdmin().Mesh.CA.GetNewestTrust()))
 	waitForVerdict(qcmeshv1.Verdict_VERDICT_HOLD)
 }
 

@@ -83,7 +83,7 @@ func TestClientOfTheFirstReleaseWithAnAuditorsNameStaysAClient(t *testing.T) {
 	t.Parallel()
 	mesh, directory := meshtest.StartMesh(t, 5), t.TempDir()
 	clientDirectory, committee := meshdirectory.GetClientDirectory(directory), mesh.RegisterCommittee("eur")
-	meshtest.RequireNoError(t, mesh.OpenAdmin().CA().Issue(clientDirectory, credentials.Identity{Role: credentials.RoleClient, Name: "auditor/old"}))
+	meshtest.RequireNoError(t, mesh.OpenAdmin().Mesh.CA.Issue(clientDirectory, credentials.Identity{Role: credentials.RoleClient, Name: "auditor/old"}))
 	writeFile(t, filepath.Join(clientDirectory, "config.json"), readFile(t, filepath.Join(meshdirectory.GetClientDirectory(mesh.Directory), "config.json")))
 	mesh.RunCommand(exitSuccess, "identity", "renew", clientDirectory)
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
