@@ -12,7 +12,9 @@ func TestForgeryWithAnEnormousRoundHoldsNoKeyDuringARefill(t *testing.T) {
 	runInGroupsOfFiveAndSix(t, func(s *scenario) {
 		refilling := s.nodes[0]
 		s.dateEpoch()
-		s.submitPrecheckedAt(forgeSubmission(buildXAt(math.MaxUint64)), s.nodes...)
+		for index := range uint64(12) { // more than a peer lists separately
+			s.submitPrecheckedAt(forgeSubmission(buildXAt(math.MaxUint64-index<<32)), s.nodes...)
+		}
 		s.stallCopies(refilling)
 		refilling.restartFrom(emptyImage)
 		s.waitForEarlyVotes(refilling)
