@@ -31,7 +31,7 @@ type expiringClient struct {
 func newExpiringClient(t *testing.T, mesh *meshtest.Mesh) *expiringClient {
 	config, err := client.LoadConfig(meshdirectory.GetClientDirectory(mesh.Directory))
 	meshtest.RequireNoError(t, err)
-	shortLived, err := mesh.OpenAdmin().CA().WithValidity(shortValidity).NewCredentials(credentials.FromName("client"))
+	shortLived, err := mesh.OpenAdmin().Mesh.CA.WithValidity(shortValidity).NewCredentials(credentials.FromName("client"))
 	meshtest.RequireNoError(t, err)
 	c, getRenewed := &expiringClient{config: config, notAfter: shortLived.NotAfter()}, config.TLS.GetClientCertificate
 	config.TLS.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {

@@ -2,6 +2,8 @@ package meshdirectory
 
 import (
 	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -245,4 +247,18 @@ func (m *Mesh) beginGeneration(signer authority.Signer, rotation Rotation) error
 		}
 		return nil
 	})
+}
+
+// DeriveSecret returns a secret for purpose that is the same in every copy of the
+// admin directory. It reveals nothing about the authority's key.
+func (m *Mesh) DeriveSecret(purpose string) []byte {
+	mac := hmac.New(sha256.New, m.Authority.PrivateKey.Seed())
+	mac.Write([]byte("qcmesh/derived-secret/v1\n" + purpose))
+	return mac.Sum(nil)
+}
+
+// HasCurrentSignature is required of an update that no log vouches for. One of an earlier
+// generation may be from a stolen key, and a restore would sign it with the current one.
+func (m *Mesh) HasCurrentSignature(signed authority.Signed) bool {
+	return authority.GetChain(signed).CheckExtends(m.Authority.Chain) == nil
 }
