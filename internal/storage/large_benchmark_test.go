@@ -292,6 +292,7 @@ func BenchmarkLargeStore(b *testing.B) {
 	}{
 		// The records, segments and partitions have their real sizes.
 		"FiftyMillion": {10, 5_000_000, 632, false, 1},
+		"TenMillion":   {10, 1_000_000, 632, false, 1},
 		// The store has the files and the spaces of 4.4 billion decisions.
 		"NinetyDays":   {90, 47_700, 632, false, 1024},
 		"RandomRounds": {90, 47_700, 632, true, 1024},
