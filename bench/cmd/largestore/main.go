@@ -59,7 +59,7 @@ func main() {
 	root.Flags().StringVar(&o.executable, "qcmesh", "", "path of the qcmesh binary; the default builds this checkout's")
 	root.Flags().Float64Var(&o.rate, "rate", 570, "new decisions per second; the default is a group's mean, and 3000 its peak")
 	root.Flags().IntVar(&o.replicaCount, "replicas", 6, "group size")
-	root.Flags().StringSliceVar(&o.stepNames, "steps", defaultSteps, "steps to run; exposure and check must precede prune, and prune must precede export")
+	root.Flags().StringSliceVar(&o.stepNames, "steps", defaultSteps, "steps to run; exposure, acceptances, old-day and check must precede prune, and prune must precede export")
 	root.AddCommand(newAccountCommand())
 	harness.ExecuteCommand(root)
 }
