@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // GetLogSize returns the number of bytes in the log. It does no I/O.
@@ -105,6 +108,7 @@ func (w *logWriter) commitWithoutJournal() error {
 	next := w.cutCommit()
 	batch := w.cutBatch(next)
 	s.mutex.Unlock()
+	batch.write = (*Store).writeOverlapped
 	w.sealRecords(next, true)
 	clear(w.extents)
 	for _, step := range [...]func() error{
@@ -122,7 +126,26 @@ func (w *logWriter) commitWithoutJournal() error {
 	return nil
 }
 
+// writeOverlapped lets the device write each part of batch while the next is copied to the page cache. No commit runs meanwhile.
+func (s *Store) writeOverlapped(active *segment, batch []extent) error {
+	var writeBacks errgroup.Group
+	for part := range slices.Chunk(batch, overlappedPageCount) {
+		for _, records := range part {
+			if err := s.directory.writeAt(active.file, records.data, int64(records.start-active.base)); err != nil {
+				return errors.Join(err, writeBacks.Wait())
+			}
+		}
+		// A write to a sector that is being written back would wait for it.
+		start, end := part[0].start&^(sectorSize-1), part[len(part)-1].getEnd()&^(sectorSize-1)
+		if start < end {
+			writeBacks.Go(func() error { return active.file.WriteBack(int64(start-active.base), int64(end-start)) })
+		}
+	}
+	return writeBacks.Wait()
+}
+
 const (
+	overlappedPageCount = 8
 	// batchPrefetchDistance is how many records ahead PutBatch prefetches the index.
 	batchPrefetchDistance = 8
 	// maxUnindexedReplayCount times limits.maxReplaySize bounds the index in memory, and the replay after a crash.

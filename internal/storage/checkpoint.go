@@ -9,6 +9,7 @@ import (
 type checkpoint struct {
 	// extents are the batch and its padding. They are empty if only the other fields change.
 	extents  []extent
+	write    func(*Store, *segment, []extent) error
 	version  logVersion
 	sequence uint64 // Sequence number of the first index entry after the batch.
 	origin   Origin
@@ -30,7 +31,7 @@ type checkpointer struct {
 // writeCheckpoint returns once the journal's frames up to next.version are no longer needed.
 func (c *checkpointer) writeCheckpoint(next *checkpoint) error {
 	s := c.store
-	if err := s.writeBatch(next.extents); err != nil {
+	if err := s.writeBatch(next.extents, next.write); err != nil {
 		return err
 	}
 	// The manifest lists a segment before its first write, so that Open notices if the file is lost.
@@ -73,9 +74,8 @@ func (c *checkpointer) requestFlushIfDue(end Position, sequence uint64) {
 	}
 }
 
-// writeBatch appends batch to the active segment, and syncs it. The device gets one page of the
-// log buffer at a time, so that a commit does not queue behind the whole batch.
-func (s *Store) writeBatch(batch []extent) error {
+// writeBatch appends batch to the active segment with write, and syncs it.
+func (s *Store) writeBatch(batch []extent, write func(*Store, *segment, []extent) error) error {
 	if len(batch) == 0 {
 		return nil
 	}
@@ -84,6 +84,17 @@ func (s *Store) writeBatch(batch []extent) error {
 		return err
 	}
 	active := s.manifest.Load().getActiveSegment()
+	if err := write(s, active, batch); err != nil {
+		return err
+	}
+	if err := active.file.Sync(); err != nil {
+		return err
+	}
+	return s.directory.checkFile(active.file, active.getName(), int64(batch[len(batch)-1].getEnd()-active.base))
+}
+
+// writeInSteps gives the device one page of the log buffer at a time, so that a commit does not queue behind the whole batch.
+func (s *Store) writeInSteps(active *segment, batch []extent) error {
 	deadline := time.Now().Add(s.options.limits.maxWriteBackDuration)
 	for index, records := range batch {
 		offset := int64(records.start - active.base)
@@ -95,10 +106,7 @@ func (s *Store) writeBatch(batch []extent) error {
 			return err
 		}
 	}
-	if err := active.file.Sync(); err != nil {
-		return err
-	}
-	return s.directory.checkFile(active.file, active.getName(), int64(batch[len(batch)-1].getEnd()-active.base))
+	return nil
 }
 
 // checkActiveSegment returns ErrFileChanged unless the directory has the segment that the journal continues.
@@ -129,7 +137,7 @@ func (s *Store) saveJournaledRecords(version logVersion) error {
 	if err := s.directory.checkManifest(); err != nil {
 		return err
 	}
-	if err := s.writeBatch([]extent{batch}); err != nil {
+	if err := s.writeBatch([]extent{batch}, (*Store).writeInSteps); err != nil {
 		return err
 	}
 	next.advanceLog(version)

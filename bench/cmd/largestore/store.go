@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -23,7 +22,7 @@ const (
 	// batchSize is the approximate number of records that one goroutine builds at a time.
 	batchSize        = 4096
 	maxUnsyncedBytes = 64 << 20
-	// recordHeaderSize and the offsets in readFirstDecision follow the layout in package storage.
+	// recordHeaderSize and the offsets in findRetainedRecord follow the layout in package storage.
 	recordHeaderSize = 32
 )
 
@@ -199,39 +198,34 @@ func writeFile(path string, data []byte, repeatCount int) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// readFirstDecision interprets the key of a segment's first record as a decision.
-func readFirstDecision(path string) (decision, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return decision{}, err
+// findRetainedRecord returns the offset and the decision of the first record of a retained day in a segment's first batch.
+func (h *history) findRetainedRecord(segment []byte) (offset int, d decision, isFound bool) {
+	const tagMask, recordTag = 0xFC, 0xD0
+	for offset+recordHeaderSize < len(segment) && segment[offset]&tagMask == recordTag {
+		header := segment[offset:]
+		epochID := int(binary.LittleEndian.Uint32(header[4:]))
+		if d = (decision{epochID % committeeCount, epochID / committeeCount, int(binary.LittleEndian.Uint64(header[8:]))}); d.day >= firstRetainedDay && d.day < h.dayCount {
+			return offset, d, true
+		}
+		offset += recordHeaderSize + int(binary.LittleEndian.Uint32(header)>>8)
 	}
-	defer file.Close()
-	var header [recordHeaderSize]byte
-	_, err = io.ReadFull(file, header[:])
-	epochID, round := int(binary.LittleEndian.Uint32(header[4:])), int(binary.LittleEndian.Uint64(header[8:]))
-	return decision{epochID % committeeCount, epochID / committeeCount, round}, err
+	return 0, decision{}, false
 }
 
-// damageSegment changes the value of the first record in a middle segment of a closed store, and returns its decision.
-// It skips the segments that start with no retained decision. A request for the key of a registry record would be held until its deadline.
+// damageSegment changes the value of a retained decision in a middle segment of a closed store, and returns the decision.
+// A request for the key of a registry record would be held until its deadline.
 func (h *history) damageSegment(directory string) (decision, error) {
 	segments := listSegments(directory)
 	for index := len(segments) * 2 / 3; index > 0; index-- {
-		path := segments[index]
-		d, err := readFirstDecision(path)
+		data, err := os.ReadFile(segments[index])
 		if err != nil {
-			return d, fmt.Errorf("read %s: %w", path, err)
+			return decision{}, err
 		}
-		if d.day < firstRetainedDay || d.day >= h.dayCount {
-			continue
+		if offset, d, isFound := h.findRetainedRecord(data); isFound {
+			data[offset+recordHeaderSize] ^= 1
+			// A write in place would also damage the stores that have a link to the file.
+			return d, errors.Join(os.Remove(segments[index]), writeFile(segments[index], data, 1))
 		}
-		data, err := os.ReadFile(path)
-		if err != nil || len(data) <= recordHeaderSize {
-			return d, errors.Join(err, io.ErrUnexpectedEOF)
-		}
-		data[recordHeaderSize] ^= 1
-		// A write in place would also damage the stores that have a link to the file.
-		return d, errors.Join(os.Remove(path), writeFile(path, data, 1))
 	}
 	return decision{}, fmt.Errorf("no middle segment in %s starts with a decision of days %d to %d", directory, firstRetainedDay, h.dayCount-1)
 }
