@@ -37,7 +37,7 @@ func newImporter(s *refill) *importer {
 	h := s.host
 	i := &importer{
 		refill: s, batchSize: s.limits.MaxBatchSize / batchSizeRatio,
-		reader:  rangeReader{host: h, source: s.getSource(), export: &s.export, sizeUnit: s.limits.RangeSizeUnit, next: s.next, horizon: s.horizon},
+		reader:  rangeReader{host: h, source: s.getSource(), export: &s.export, window: newRangeWindow(s.limits.MaxRangeSize), next: s.next, horizon: s.horizon},
 		ownKeys: make(keyFilter, min(minOwnKeyWordCount+s.export.Size/exportBytesPerOwnKeyWord, maxOwnKeyWordCount)),
 	}
 	h.Logger.Info("importing the log of a peer", "source", s.getSource().Node, "bytes", s.export.Size, "importedBytes", s.importedSize)

@@ -10,6 +10,29 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
+// rangeWindow bounds the requested bytes by the latency of the replies. In each round trip it grows or shrinks by half,
+// so that a slow link queues no more than the resend interval.
+type rangeWindow struct {
+	size, maxRangeSize storage.Position
+	latency            time.Duration
+}
+
+func newRangeWindow(maxRangeSize storage.Position) rangeWindow {
+	return rangeWindow{size: maxRangeSize, maxRangeSize: maxRangeSize}
+}
+
+func (w *rangeWindow) getRangeSize() storage.Position {
+	return min(w.size/minOpenRangeReads, w.maxRangeSize)
+}
+
+func (w *rangeWindow) observeReply(size storage.Position, latency time.Duration) {
+	if w.latency = latency; latency > maxRangeLatency {
+		w.size = max(w.size-min(size/2, w.size), w.maxRangeSize/minOpenRangeReads)
+	} else {
+		w.size = min(w.size+size/2, maxOpenRangeReads*w.maxRangeSize)
+	}
+}
+
 // logRange is a requested part of an export.
 type logRange struct {
 	from, to         storage.Position
@@ -23,9 +46,7 @@ type rangeReader struct {
 	host   *host.Host
 	source host.Peer
 	export *wire.Export
-	// sizeUnit converts the window's number of records to bytes.
-	sizeUnit storage.Position
-	window   copyWindow
+	window rangeWindow
 	// ranges are ascending. They have every position before next that takeRanges has not returned.
 	ranges  []logRange
 	next    storage.Position
@@ -35,23 +56,24 @@ type rangeReader struct {
 
 // sendRequests repeats those that are due, and adds others while the ranges span less than maxSize.
 func (r *rangeReader) sendRequests(maxSize storage.Position) {
-	h, openCount, size := r.host, 0, storage.Position(0)
+	h, openCount := r.host, 0
+	var openSize, size storage.Position
 	for index := range r.ranges {
 		if part := &r.ranges[index]; part.records != nil {
 			size += storage.Position(len(*part.records)) + 1
-		} else if openCount, size = openCount+1, size+part.to-part.from; h.IsDue(part.resendAt) {
+		} else if openCount, openSize = openCount+1, openSize+part.to-part.from; h.IsDue(part.resendAt) {
 			r.sendRequest(part)
 		}
 	}
-	for ; openCount < maxOpenRangeReads && size < maxSize && r.next < r.export.End.Position; openCount++ {
-		part := logRange{from: r.next, to: min(r.next+r.sizeUnit*storage.Position(r.window.getFetchCount()), r.export.End.Position), sentAt: h.Now}
+	for ; openCount < maxOpenRangeReads && openSize < r.window.size && size+openSize < maxSize && r.next < r.export.End.Position; openCount++ {
+		part := logRange{from: r.next, to: min(r.next+r.window.getRangeSize(), r.export.End.Position), sentAt: h.Now}
 		r.sendRequest(&part)
-		r.ranges, r.next, size = append(r.ranges, part), part.to, size+part.to-part.from
+		r.ranges, r.next, openSize = append(r.ranges, part), part.to, openSize+part.to-part.from
 	}
 }
 
 func (r *rangeReader) sendRequest(part *logRange) {
-	part.resendAt = r.host.Now.Add(min(r.window.getResendInterval(), copyTimeout/2))
+	part.resendAt = r.host.Now.Add(min(minCopyResendInterval+2*r.window.latency, copyTimeout/2))
 	r.host.Send(r.source, &wire.RangeRead{Export: r.export.ID, From: part.from, To: part.to, Horizon: r.horizon})
 }
 
@@ -76,7 +98,7 @@ func (r *rangeReader) acceptReply(part *logRange, m *wire.RangeReply) {
 	default:
 		return
 	}
-	r.window.observeReply(r.host.Now.Sub(part.sentAt))
+	r.window.observeReply(storage.Position(len(m.Records)), r.host.Now.Sub(part.sentAt))
 	part.records = r.buffers.Take()
 	*part.records = append((*part.records)[:0], m.Records...)
 	if next := min(m.Next, r.export.End.Position); next > r.next {

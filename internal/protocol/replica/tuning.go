@@ -78,20 +78,23 @@ const (
 type RefillLimits struct {
 	// MinLogSize is the shortest log to import. The ordinary copies of a shorter one take a fraction of a second.
 	MinLogSize storage.Position
-	// RangeSizeUnit times a fetch's number of records is the size of a RangeRead.
-	RangeSizeUnit storage.Position
+	// MaxRangeSize bounds a RangeRead.
+	MaxRangeSize storage.Position
 	// MaxBatchSize spreads the syncs of a commit over many records. A refill holds about five batches in memory.
 	MaxBatchSize storage.Position
 }
 
 // DefaultRefillLimits are those of a real node.
-var DefaultRefillLimits = RefillLimits{MinLogSize: 8 << 20, RangeSizeUnit: maxRangeSize / maxFetchCount, MaxBatchSize: 16 << 20}
+var DefaultRefillLimits = RefillLimits{MinLogSize: 8 << 20, MaxRangeSize: maxRangeSize, MaxBatchSize: 16 << 20}
 
 // Refills (refill.go).
 const (
 	// maxOpenRangeReads of maxRangeSize sustain 600 MB/s over a round trip of 10 ms, and fit a link's send queue.
 	maxOpenRangeReads = 64
 	maxRangeSize      = 128 << 10
+	// A smaller window has minOpenRangeReads. It shrinks while a reply takes longer than maxRangeLatency.
+	minOpenRangeReads = 4
+	maxRangeLatency   = 250 * time.Millisecond
 	// maxUnsyncedBatchCount lets the loop prepare a batch while the disk writes the previous one.
 	maxUnsyncedBatchCount = 2
 	// A batch shrinks, by up to batchSizeRatio, while its write takes longer than maxBatchLatency.

@@ -31,7 +31,7 @@ func (c *importChecker) getLimits() replica.RefillLimits {
 	if !c.isEnabled {
 		return replica.RefillLimits{}
 	}
-	return replica.RefillLimits{MinLogSize: 1024, RangeSizeUnit: 8, MaxBatchSize: 16 << 10}
+	return replica.RefillLimits{MinLogSize: 1024, MaxRangeSize: 2048, MaxBatchSize: 16 << 10}
 }
 
 func (c *importChecker) observeMessage(p *process, message wire.Message) {
