@@ -152,6 +152,7 @@ Decisions:
 - [Root, fresh volumes, HAProxy and `load` on a mesh in use](decisions/ordinary-mistakes.md)
 - [Peers are admitted by an allow list](decisions/allow-list.md)
 - [Package layout](decisions/layout.md)
+- [The split of `admin`, and why there is no committed chain](decisions/admin-packages.md)
 - [Operations commands](decisions/operations-commands.md)
 - [A piped payload needs its size](decisions/payload-size.md)
 - [Porting the reproductions to anchor directories](decisions/ported-reproductions.md)
