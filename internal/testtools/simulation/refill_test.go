@@ -114,13 +114,18 @@ func TestInterruptedRefillResumes(t *testing.T) {
 	for name, interrupt := range map[string]func(s *scenario){
 		"target": func(s *scenario) { s.nodes[0].restartProcess() },
 		"source": func(s *scenario) { s.nodes[1].restartProcess() },
-		"group":  func(s *scenario) { s.crashAllNodes(); s.startAllNodes() },
+		"repair of the source": func(s *scenario) {
+			s.nodes[1].crash()
+			s.nodes[1].restartFrom(s.nodes[1].disks[0].damageRecords(func(r *logRecord) bool { return r.Key.Round == scenarioKey.Round+importedKeyCount }))
+		},
+		"group": func(s *scenario) { s.crashAllNodes(); s.startAllNodes() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runImportScenario(t, 6, func(s *scenario) {
 				refilled, source := s.nodes[0], s.nodes[1]
 				s.acceptImportedKeys(refilled)
-				ranges := s.dropRangesFrom(source.current.end * 3 / 4)
+				end := source.current.end
+				ranges := s.dropRangesFrom(end * 3 / 4)
 				s.startRefill(refilled, source)
 				s.runFor(longWait / 2)
 				if waitingFor := refilled.getProcess().verifier.Recovery.GetStatus().WaitingFor; !regexp.MustCompile(`imported [4-7]\d% of`).MatchString(waitingFor) {
@@ -129,7 +134,7 @@ func TestInterruptedRefillResumes(t *testing.T) {
 				s.network.removeFilter(ranges)
 				s.dropPackets(func(p *packet) bool {
 					read, isRead := p.message.(*wire.RangeRead)
-					return isRead && read.From < source.current.end/4
+					return isRead && read.From < end/4
 				})
 				s.limitComparison(matchReceiver(refilled))
 				interrupt(s)
