@@ -33,4 +33,5 @@ The recoveries and the stricter count stay as a margin, because the model covers
 Their price is that a growing group needs four trusted owners for any recovery.
 
 The simulator grows groups during random faults, and then lets a silent owner return to any earlier image. Three mutants remove the separation of sizes, the client's check and the recoveries.
+The first two are detected only by a rollback during the growth: after it, the recoveries have fenced the earlier memory as well.
 With twelve idle nodes on four loaded cores, steps 2 to 9 took 1.3 s. The first test on real processes found that the renewal issued certificates with a validity of zero.

@@ -25,10 +25,26 @@ func (s *scenario) askWithFiveOwners(client *service, submitted submission, owne
 	return s.waitForResult(client.submitOnceToFirstGroup(submitted))
 }
 
-// revertAfterGrowth has the first and the last three owners accept X, and returns the first to its memory from before the growth.
-func (s *scenario) revertAfterGrowth() {
+// countAddedOwners stops the growth at the step at which every node counts six owners.
+func (s *scenario) countAddedOwners() {
+	s.advanceGrowth()
+	for _, n := range s.nodes {
+		n.getProcess().installAddressBook(s.signAddressBook())
+	}
+	s.waitUntilSettled()
+}
+
+// runWithEachGrowth runs a scenario during and after the growth. Only the second has recoveries, which fence every earlier memory.
+func runWithEachGrowth(t *testing.T, run func(s *scenario, grow func())) {
+	t.Parallel()
+	t.Run("during", func(t *testing.T) { runScenario(t, 5, 1, func(s *scenario) { run(s, s.countAddedOwners) }) })
+	t.Run("after", func(t *testing.T) { runScenario(t, 5, 1, func(s *scenario) { run(s, s.growGroups) }) })
+}
+
+// revertToFiveOwners has the first and the last three owners accept X after grow, and returns the first to its memory from before grow.
+func (s *scenario) revertToFiveOwners(grow func()) {
 	snapshot := s.nodes[0].findVoter().takeSnapshot()
-	s.growGroups()
+	grow()
 	s.acceptAt(s.nodes[0], s.nodes[3], s.nodes[4], s.nodes[5])
 	s.dropPackets(hasType[*wire.AddressBook])
 	s.isolateNodes(s.nodes[:3]...)
@@ -37,16 +53,16 @@ func (s *scenario) revertAfterGrowth() {
 }
 
 func TestOwnerThatIsRevertedToFiveCoordinatesNoSecondDigest(t *testing.T) {
-	runScenario(t, 5, 1, func(s *scenario) {
-		s.revertAfterGrowth()
+	runWithEachGrowth(t, func(s *scenario, grow func()) {
+		s.revertToFiveOwners(grow)
 		s.expectVerdict(s.nodes[0].getProcess().submit(certificateY), certificate.VerdictHold)
 	})
 }
 
 func TestClientOfFiveCountsNoThreeVotesOfSix(t *testing.T) {
-	runScenario(t, 5, 1, func(s *scenario) {
+	runWithEachGrowth(t, func(s *scenario, grow func()) {
 		client := s.addServiceWithoutLookups(5)
-		s.revertAfterGrowth()
+		s.revertToFiveOwners(grow)
 		// The client has the current addresses, so only the size in the votes keeps them from counting.
 		client.directory.SetNodes(s.addressBook.Version, s.listInitialAddresses())
 		if result := s.askWithFiveOwners(client, certificateY, s.nodes[:3]...); result.Verdict != certificate.VerdictHold {
@@ -89,11 +105,7 @@ func TestThreeOwnersThatReturnToFiveDuringTheGrowthHold(t *testing.T) {
 		for _, n := range reverted {
 			images = append(images, n.current.image)
 		}
-		s.advanceGrowth()
-		for _, n := range s.nodes {
-			n.getProcess().installAddressBook(s.signAddressBook())
-		}
-		s.waitUntilSettled()
+		s.countAddedOwners()
 		s.acceptAt(s.nodes[0], s.nodes[3], s.nodes[4], s.nodes[5])
 		s.isolateNodes(reverted...)
 		for index, n := range reverted {
