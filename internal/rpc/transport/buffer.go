@@ -11,6 +11,9 @@ import (
 // maxCapacityFactor bounds the memory per byte of content in a buffer that waits for the other end.
 const maxCapacityFactor = 4
 
+// A buffer with at least minDoublingBytes grows by doubling. Doubling smaller ones would enlarge every buffer of the pool.
+const minDoublingBytes = 1 << 20
+
 var idleBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // pooledBuffer holds memory only while it has content. Thousands of mostly
@@ -30,7 +33,7 @@ func (b *pooledBuffer) acquire() {
 
 func (b *pooledBuffer) appendBytes(data []byte) {
 	b.acquire()
-	if len(b.data)+len(data) > cap(b.data) {
+	if len(b.data) >= minDoublingBytes && len(b.data)+len(data) > cap(b.data) {
 		b.data = slices.Grow(b.data, len(b.data)+len(data)) // append would copy a long queue once for every quarter of its size.
 	}
 	b.data = append(b.data, data...)
