@@ -55,6 +55,7 @@ Bugs:
 - [A rolled-back registry group confirmed another group's first start](bugs/rolled-back-registry-confirms-first-start.md)
 - [Groups with some new disks named no command, and could wait for each other](bugs/first-start-hides-the-command.md)
 - [A full disk made a group wait for `resume`](bugs/reopened-store-waits-for-resume.md)
+- [An overtaken report marked a disk only when its group needed it](bugs/overtaken-report-marks-late.md)
 - [A recovery waited forever for a part of a log that a revert had erased](bugs/scan-beyond-a-reverted-log.md)
 - [Witnesses missed the rollback of a group that voted early](bugs/early-voters-sent-no-reports.md)
 - [Old votes cause a false rollback alarm (open)](bugs/old-votes-cause-false-alarm.md)

@@ -3,6 +3,7 @@ package recovery
 import (
 	"time"
 
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
@@ -103,6 +104,10 @@ func (r *Recovery) handleReport(from host.Peer, m *wire.Report) {
 	}
 	slot := h.Layout.Slot(from.Node)
 	r.witness.addKnownReport(slot, progress)
+	if m.Incarnation < r.witness.getLatestReport(slot).Incarnation {
+		// The later incarnation may lack this report. It should recover now, and not once this node needs it for a recovery.
+		r.forwardReports(bitset.Only(slot))
+	}
 	switch {
 	case !h.Active || m.IsEarly:
 		// A recovering node's vector comes from a disk that no recovery has checked, and its log is no source yet.

@@ -234,3 +234,22 @@ func TestDiskThatALateReportHasMarkedHoldsItsGroupBesideADeadSite(t *testing.T) 
 		s.expectStillRecovering(s.nodes[2])
 	})
 }
+
+// A peer would otherwise keep the report until its own next recovery, when the group may need that owner.
+func TestReportThatALaterIncarnationHasOvertakenMarksItsDiskAtOnce(t *testing.T) {
+	runScenario(t, 6, 1, func(s *scenario) {
+		reverted := s.nodes[0]
+		backup, earlier := reverted.current.image, reverted.getProcess()
+		reports := s.holdPackets(hasType[*wire.Report], func(p *packet) bool { return p.from == earlier })
+		s.decideAll(certificateX)
+		s.runFor(longWait)
+		reverted.revertMachine(backup)
+		reverted.start()
+		s.waitForRecovery(reverted)
+		s.runFor(longWait)
+		s.releasePackets(reports)
+		if s.hasDeclaredAnchors && !reverted.getProcess().hasBeenActive { // An unvouched disk has recovered from its peers alone.
+			reportViolation("progress", "%s is still in the incarnation that began on its old disk, expected a new recovery", reverted.id)
+		}
+	})
+}
