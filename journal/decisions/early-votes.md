@@ -3,6 +3,8 @@
 A node with an empty or damaged disk counted in no majority until it had copied or compared every record. That is 9 to 11 s at one million decisions, and hours at 90 days.
 Meanwhile a group of six survived one further failure instead of two. A group that restarted and needed such a log held for as long. [Recovery](../../docs/recovery.md#early-votes) has the rules and the argument.
 
+[The import](refill.md) later replaced the skip and the rewrite that are described here, and listed enormous rounds separately.
+
 ## Options
 
 | Option | Outcome |
