@@ -31,12 +31,13 @@ func main() {
 		},
 	}
 	flags := root.Flags()
-	flags.StringVar(&options.Steps, "steps", "5s cut 2, 20s heal 2, 22s cut 1", "faults in order of time: cut or heal a site; kill, start, refill, pause, slow or resume a node")
+	flags.StringVar(&options.Steps, "steps", "5s cut 2, 20s heal 2, 22s cut 1", "faults in order of time: cut or heal a site; kill, start, refill, pause, slow or resume a node; throttle the clients to a percentage of their packet rate")
 	flags.DurationVar(&options.Duration, "duration", 28*time.Second, "length of the timed load")
 	flags.IntVar(&options.SiteCount, "sites", 3, "number of sites; node N is in site N modulo this")
 	flags.IntVar(&options.ClientSite, "client-site", 0, "site of all clients; the value of --sites is a site without nodes")
 	flags.DurationVar(&options.RoundTrip, "round-trip", 20*time.Millisecond, "round-trip time between two sites")
 	flags.Float64Var(&options.LossRate, "loss", 0.01, "share of the packets between sites that is dropped in each direction, from the start of the timed load")
+	flags.Float64Var(&options.ClientPacketRate, "client-packet-rate", 0, "packets per second that all clients together can send and receive in the timed load; 0 is unlimited")
 	flags.StringArrayVar(&options.Sysctls, "sysctl", nil, "NAME=VALUE of a network setting of every site; may be repeated")
 	flags.Float64Var(&options.Rate, "rate", 3000, "new certificates per second")
 	flags.IntVar(&options.ClientCount, "clients", 10_000, "number of clients")

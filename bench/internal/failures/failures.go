@@ -18,14 +18,18 @@ import (
 	"github.com/wilhaven/qcmesh/internal/testtools/loadgen"
 )
 
-// clientsPerShard keeps a load process within 20,000 file descriptors.
-const clientsPerShard = 2500
+const (
+	// clientsPerShard keeps a load process within 20,000 file descriptors.
+	clientsPerShard = 2500
+	// maxQueueDelay sizes the queue of the clients' machine.
+	maxQueueDelay = 100 * time.Millisecond
+)
 
 // Options describes a run. The flags of command failures explain the fields.
 type Options struct {
 	Directory, Executable, CapturePath, Steps       string
 	SiteCount, ClientSite, ClientCount, CPUsPerNode int
-	Rate, LossRate                                  float64
+	Rate, LossRate, ClientPacketRate                float64
 	RoundTrip, SetupTime, WarmUp, Duration          time.Duration
 	Sysctls, LoadFlags                              []string
 	KeepsFiles                                      bool
@@ -56,6 +60,10 @@ func RunBenchmark(ctx context.Context, options Options, progress io.Writer) (rep
 		}
 	}
 	config := wan.Config{SiteCount: max(options.SiteCount, options.ClientSite+1), RoundTrip: options.RoundTrip, Sysctls: options.Sysctls}
+	if options.ClientPacketRate > 0 {
+		m.bottleneck = &wan.Bottleneck{Site: options.ClientSite, QueueLength: 1 + int(options.ClientPacketRate*maxQueueDelay.Seconds())}
+		config.Bottleneck, m.ClientSite = m.bottleneck, config.SiteCount
+	}
 	if options.CapturePath != "" {
 		if config.Capture, err = wan.CreateCapture(options.CapturePath); err != nil {
 			return nil, err
@@ -74,7 +82,25 @@ func RunBenchmark(ctx context.Context, options Options, progress io.Writer) (rep
 	if err != nil {
 		return nil, err
 	}
-	return buildReport(histories, steps)
+	if report, err = buildReport(histories, steps); err == nil {
+		report.ClientPacketsBySecond = m.packetCounts
+	}
+	return report, err
+}
+
+// limitClientPackets starts the limit, and counts the packets of each second of the load.
+func (m *mesh) limitClientPackets(ctx context.Context, start time.Time) error {
+	for offset := time.Duration(0); m.bottleneck != nil && offset <= m.Duration; offset += time.Second {
+		if err := loadgen.SleepUntil(ctx, start.Add(offset)); err != nil {
+			return err
+		}
+		if count := m.bottleneck.TakePacketCount(); offset > 0 {
+			m.packetCounts = append(m.packetCounts, count)
+		} else {
+			m.bottleneck.SetPacketRate(m.ClientPacketRate)
+		}
+	}
+	return nil
 }
 
 // sendLoad runs `qcmesh load` in shards, and applies steps meanwhile.
@@ -96,6 +122,7 @@ func (m *mesh) sendLoad(ctx context.Context, steps []Step) ([]*history.History, 
 			return err
 		})
 	}
+	tasks.Go(func() error { return m.limitClientPackets(loadContext, start) })
 	tasks.Go(func() error {
 		if err := loadgen.SleepUntil(loadContext, start); err != nil {
 			return err

@@ -29,9 +29,11 @@ const (
 type mesh struct {
 	*Options
 	network       *wan.Network
+	bottleneck    *wan.Bottleneck // nil without ClientPacketRate
 	workDirectory string
 	nodes         [nodeCount]node
 	loadCPUs      string
+	packetCounts  []int
 }
 
 type node struct {
@@ -106,6 +108,12 @@ func (m *mesh) startNode(ctx context.Context, index int) error {
 
 func (m *mesh) applyStep(ctx context.Context, step Step) error {
 	switch step.Action {
+	case Throttle:
+		if m.bottleneck == nil || step.Target == 0 {
+			return errors.New("this step needs --client-packet-rate, and at least 1 percent")
+		}
+		m.bottleneck.SetPacketRate(m.ClientPacketRate * float64(step.Target) / 100)
+		return nil
 	case Cut, Heal:
 		m.network.SetCut(step.Target, step.Action == Cut)
 		return nil

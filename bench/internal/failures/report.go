@@ -26,6 +26,8 @@ type Report struct {
 	// GeneratorCPUMicrosecondsPerRequest includes the clients.
 	GeneratorCPUMicrosecondsPerRequest float64        `json:"generatorCpuMicrosecondsPerRequest"`
 	Usage                              *history.Usage `json:"usage,omitempty"`
+	// ClientPacketsBySecond counts both directions, and is empty without Options.ClientPacketRate.
+	ClientPacketsBySecond []int `json:"clientPacketsBySecond,omitempty"`
 }
 
 func buildReport(histories []*history.History, steps []Step) (*Report, error) {
@@ -77,6 +79,9 @@ func (r *Report) WriteTable(output io.Writer) error {
 	fmt.Fprintf(table, "Send lag p99: %.1f ms. Clients' CPU per request: %.0f µs.", r.SendLag.P99Ms, r.GeneratorCPUMicrosecondsPerRequest)
 	if r.Usage != nil {
 		fmt.Fprintf(table, " Verifiers' CPU per certificate: %.0f µs.", r.Usage.CPUMicrosecondsPerCertificate)
+	}
+	if len(r.ClientPacketsBySecond) > 0 {
+		fmt.Fprintf(table, "\nClients' packets by second: %v", r.ClientPacketsBySecond)
 	}
 	fmt.Fprintln(table)
 	return table.Flush()

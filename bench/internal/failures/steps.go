@@ -11,19 +11,20 @@ import (
 // Action is what a step does to a site or a node.
 type Action string
 
-// The actions. The first two take a site, and the others a node.
+// The actions. Throttle takes a percentage of Options.ClientPacketRate, the next two a site, and the others a node.
 const (
-	Cut    Action = "cut"
-	Heal   Action = "heal"
-	Kill   Action = "kill"
-	Start  Action = "start"
-	Refill Action = "refill" // deletes the data of a killed node, and starts it
-	Pause  Action = "pause"
-	Slow   Action = "slow" // lets the node run for a tenth of each 50 ms
-	Resume Action = "resume"
+	Throttle Action = "throttle"
+	Cut      Action = "cut"
+	Heal     Action = "heal"
+	Kill     Action = "kill"
+	Start    Action = "start"
+	Refill   Action = "refill" // deletes the data of a killed node, and starts it
+	Pause    Action = "pause"
+	Slow     Action = "slow" // lets the node run for a tenth of each 50 ms
+	Resume   Action = "resume"
 )
 
-var actions = []Action{Cut, Heal, Kill, Start, Refill, Pause, Slow, Resume}
+var actions = []Action{Throttle, Cut, Heal, Kill, Start, Refill, Pause, Slow, Resume}
 
 // Step is one fault, or its end.
 type Step struct {
@@ -42,8 +43,12 @@ func parseSteps(text string, siteCount int, duration time.Duration) (steps []Ste
 			return nil, fmt.Errorf("step is %q, expected OFFSET ACTION TARGET with an action of %v", element, actions)
 		}
 		step, targetCount := Step{Action: Action(fields[1])}, nodeCount
-		if step.Action == Cut || step.Action == Heal {
+		switch step.Action {
+		case Cut, Heal:
 			targetCount = siteCount
+		case Throttle:
+			targetCount = 101
+		default:
 		}
 		if step.Offset, err = time.ParseDuration(fields[0]); err != nil || step.Offset < earliest || step.Offset >= duration {
 			return nil, fmt.Errorf("the offset of step %q is %s, expected at least %v and less than %v", element, fields[0], earliest, duration)

@@ -37,6 +37,8 @@ type Config struct {
 	Sysctls []string
 	// Capture, if set, gets every packet that leaves a site.
 	Capture *Capture
+	// Bottleneck, if set, is in the namespace at index SiteCount.
+	Bottleneck *Bottleneck
 }
 
 // Network lasts until the process exits.
@@ -51,11 +53,13 @@ type site struct {
 	// namespace stays open, so that the site outlives its processes.
 	namespace *os.File
 	isCut     atomic.Bool
+	// delayed has the packets on their way from this site to another.
+	delayed chan packet
 }
 
 type packet struct {
-	data  []byte
-	dueAt time.Time
+	deliver func()
+	dueAt   time.Time
 }
 
 // FormatAddress returns the IP address of a site.
@@ -65,8 +69,13 @@ func FormatAddress(site int) string { return fmt.Sprintf("10.99.%d.1", site) }
 func New(ctx context.Context, config Config) (*Network, error) {
 	n := &Network{config: config}
 	n.SetLossRate(0)
-	for index := range config.SiteCount {
-		s := new(site)
+	namespaceCount := config.SiteCount
+	if b := config.Bottleneck; b != nil {
+		namespaceCount, b.packets = namespaceCount+1, make(chan packet, b.QueueLength)
+		go deliverPackets(b.packets)
+	}
+	for index := range namespaceCount {
+		s := &site{delayed: make(chan packet, queueLength)}
 		created := make(chan error)
 		go func() { created <- s.createNamespace() }()
 		if err := <-created; err != nil {
@@ -77,10 +86,9 @@ func New(ctx context.Context, config Config) (*Network, error) {
 			return nil, err
 		}
 	}
-	for _, s := range n.sites {
-		packets := make(chan packet, queueLength)
-		go n.readPackets(s, packets)
-		go n.deliverPackets(packets)
+	for index, s := range n.sites {
+		go n.readPackets(index)
+		go deliverPackets(s.delayed)
 	}
 	return n, nil
 }
@@ -126,35 +134,67 @@ func (n *Network) SetLossRate(rate float64) { n.lossRate.Store(&rate) }
 // SetCut drops, or passes again, all packets between a site and the others.
 func (n *Network) SetCut(site int, isCut bool) { n.sites[site].isCut.Store(isCut) }
 
-func (n *Network) readPackets(source *site, packets chan<- packet) {
+// getSite returns the site of a namespace.
+func (n *Network) getSite(namespace int) *site {
+	if namespace == n.config.SiteCount {
+		namespace = n.config.Bottleneck.Site
+	}
+	return n.sites[namespace]
+}
+
+func (n *Network) readPackets(source int) {
 	buffer := make([]byte, mtu)
 	for {
-		size, err := unix.Read(source.device, buffer)
+		size, err := unix.Read(n.sites[source].device, buffer)
 		if err != nil && !errors.Is(err, unix.EINTR) {
 			panic(os.NewSyscallError("read", err))
 		}
 		if size <= siteOffset || buffer[0]>>4 != 4 || int(buffer[siteOffset]) >= len(n.sites) {
 			continue
 		}
-		now := time.Now()
-		isDropped := source.isCut.Load() || n.sites[buffer[siteOffset]].isCut.Load() || rand.Float64() < *n.lossRate.Load()
-		if !isDropped {
-			packets <- packet{append([]byte(nil), buffer[:size]...), now.Add(n.config.RoundTrip / 2)}
-		}
-		if n.config.Capture != nil {
-			n.config.Capture.addPacket(now, buffer[:size], isDropped)
-		}
+		data := append([]byte(nil), buffer[:size]...)
+		n.passNamespace(source, func() { n.routePacket(source, data) })
 	}
 }
 
-func (n *Network) deliverPackets(packets <-chan packet) {
+// passNamespace calls next once a packet has entered or left a namespace.
+func (n *Network) passNamespace(namespace int, next func()) {
+	if namespace == n.config.SiteCount {
+		n.config.Bottleneck.enqueuePacket(next)
+	} else {
+		next()
+	}
+}
+
+func (n *Network) routePacket(source int, data []byte) {
+	destination, now := int(data[siteOffset]), time.Now()
+	deliver := func() {
+		n.passNamespace(destination, func() {
+			if _, err := unix.Write(n.sites[destination].device, data); err != nil {
+				panic(os.NewSyscallError("write", err))
+			}
+		})
+	}
+	from, to := n.getSite(source), n.getSite(destination)
+	if from == to {
+		deliver()
+		return
+	}
+	isDropped := from.isCut.Load() || to.isCut.Load() || rand.Float64() < *n.lossRate.Load()
+	if n.config.Capture != nil {
+		n.config.Capture.addPacket(now, data, isDropped)
+	}
+	if !isDropped {
+		n.sites[source].delayed <- packet{deliver, now.Add(n.config.RoundTrip / 2)}
+	}
+}
+
+func deliverPackets(packets <-chan packet) {
 	for next := range packets {
 		// time.Sleep would round up to a millisecond.
 		for remaining := time.Until(next.dueAt); remaining > 0; remaining = time.Until(next.dueAt) {
 			_ = unix.Nanosleep(new(unix.NsecToTimespec(remaining.Nanoseconds())), nil)
 		}
-		if _, err := unix.Write(n.sites[next.data[siteOffset]].device, next.data); err != nil {
-			panic(os.NewSyscallError("write", err))
-		}
+		next.deliver()
 	}
 }
