@@ -52,6 +52,8 @@ type Collector struct {
 	finished       []*Call
 	lastResultAt   time.Time
 	signatureCheck *SignatureCheck
+	// isCongested means that the latest first vote of an attempt was late.
+	isCongested bool
 
 	// These are reused, so that a call allocates little more than its result.
 	coder       codec.Coder

@@ -4,13 +4,14 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector/linkpool"
 )
 
 // pingSchedule says when an attempt pings the owners that it waits for, in case a packet is lost.
 type pingSchedule struct {
-	// earliestLate is LateVoteMargin after the first vote, and zero before it. Owners that are
-	// all equally slow are busy, and have lost nothing.
+	// earliestLate is LateVoteMargin after the vote that leaves only one missing, and zero before it.
+	// Several votes that are missing together wait in a queue, and are not lost.
 	earliestLate time.Time
 	// next is zero while no ping is planned.
 	next time.Time
@@ -30,11 +31,11 @@ func (a *attempt) hasSpareOwner(pool *linkpool.Pool) bool {
 }
 
 // sendDuePings also plans the next ping. Without a spare owner, as while a site is down, it does not wait until
-// a vote is late, which saves half a round trip and the margin. A group that declines requests gets no ping.
+// a vote is late, which saves half a round trip and the margin. A group that declines requests gets no ping, nor does a congested path.
 func (a *attempt) sendDuePings(pool *linkpool.Pool, now time.Time) {
 	a.pings.next = time.Time{}
 	hasSpare := a.hasSpareOwner(pool)
-	if a.optional.declined != 0 || hasSpare && a.pings.earliestLate.IsZero() {
+	if a.optional.declined != 0 || a.isCongested || hasSpare && a.pings.earliestLate.IsZero() {
 		return
 	}
 	for slot, link := range &a.awaited {
@@ -58,11 +59,21 @@ func (s *pingSchedule) planPing(due time.Time) {
 	}
 }
 
-// recordVote reports whether the vote is the attempt's first.
-func (s *pingSchedule) recordVote(now time.Time) (isFirst bool) {
-	if isFirst = s.earliestLate.IsZero(); isFirst {
-		s.earliestLate = now.Add(linkpool.LateVoteMargin)
-		s.planPing(s.earliestLate)
+// updatePings follows a vote of link. Each ping causes three packets, so any that a queue could cause would lengthen that queue.
+func (c *Collector) updatePings(a *attempt, link *Link, vote *clientwire.Vote) {
+	votedCount, majority := a.voted.Count(), a.group.Layout.Majority()
+	if a.isCongested = c.pool.IsReplyLate(link); votedCount == 1 {
+		c.isCongested = a.isCongested
 	}
-	return isFirst
+	if votedCount >= majority {
+		return
+	}
+	a.pings.silent |= vote.SilentPeers
+	if votedCount == majority-1 {
+		a.pings.earliestLate = c.clock.Now().Add(linkpool.LateVoteMargin)
+	}
+	previous := a.pings.next
+	if a.sendDuePings(c.pool, c.clock.Now()); !a.pings.next.Equal(previous) {
+		c.scheduleVotingTimeout(a)
+	}
 }

@@ -39,7 +39,7 @@ func (c *Collector) handleVotingTimeout(a *attempt) {
 // TCP's backoff can outlast a partition by many seconds.
 func (c *Collector) askUnreachedOwners(a *attempt) {
 	for slot := range a.group.Layout.Replicas {
-		a.group.CloseIfFailed(slot)
+		a.group.CloseIfFailed(slot, a.isCongested && a.voted != 0)
 		if link := a.awaited[slot]; link != nil && !link.IsOpen() {
 			a.awaited[slot] = nil
 			a.disconnected |= bitset.Only(slot)

@@ -60,10 +60,15 @@ func (g *Group) GetConnectedLink(slot int) *Link {
 // GetDialedAt returns the time of the last dial to the owner at slot.
 func (g *Group) GetDialedAt(slot int) time.Time { return g.owners[slot].dialedAt }
 
-// CloseIfFailed closes the vote link of the owner at slot if it is unusable or stalled.
-func (g *Group) CloseIfFailed(slot int) {
-	g.pool.CloseIfUnusable(g.owners[slot].voteLink)
-	g.pool.CloseIfStalled(g.owners[slot].voteLink)
+// CloseIfFailed closes the vote link of the owner at slot if it is unusable or stalled. isCongested means that other
+// owners answer, but late. A full queue then explains the stall, and a handshake would add to it, so the link gets LinkTimeout to resume.
+func (g *Group) CloseIfFailed(slot int, isCongested bool) {
+	link := g.owners[slot].voteLink
+	g.pool.CloseIfUnusable(link)
+	if isCongested && link.IsOpen() && link.keptUntil.IsZero() {
+		link.keptUntil = g.pool.clock.Now().Add(LinkTimeout)
+	}
+	g.pool.CloseIfStalled(link)
 }
 
 // OpenVoteLink returns the link to the owner at slot, and opens one if there is none. It returns

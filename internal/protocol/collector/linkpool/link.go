@@ -43,6 +43,8 @@ type Link struct {
 	// openedAt is the start of the dial, and connectedAt the end of its handshake.
 	openedAt, connectedAt time.Time
 	pings                 pingState
+	// keptUntil is the earliest time at which a stall closes the link. A reply resets it.
+	keptUntil time.Time
 	// VotedAt is the time of the last vote. AddressCheckAt is the earliest for the next read of
 	// the verifier's addresses. Both belong to package lookup.
 	VotedAt, AddressCheckAt time.Time
@@ -112,7 +114,7 @@ func (p *Pool) CloseIfUnusable(link *Link) {
 
 // CloseIfStalled closes link if it has had no reply for MinStallTime, and loses packets.
 func (p *Pool) CloseIfStalled(link *Link) {
-	if link.IsOpen() && link.openCount > 0 && p.clock.IsDue(link.activeAt.Add(MinStallTime)) && p.environment.IsStalled(link) {
+	if link.IsOpen() && link.openCount > 0 && p.clock.IsDue(link.activeAt.Add(MinStallTime)) && p.clock.IsDue(link.keptUntil) && p.environment.IsStalled(link) {
 		p.closeLink(link, errStalled)
 	}
 }
@@ -154,7 +156,7 @@ func (p *Pool) Send(link *Link, frame []byte) {
 
 // RecordReply ends one open request of link.
 func (p *Pool) RecordReply(link *Link) {
-	link.openCount, link.activeAt = max(link.openCount-1, 0), p.clock.Now()
+	link.openCount, link.activeAt, link.keptUntil = max(link.openCount-1, 0), p.clock.Now(), time.Time{}
 	if link.owner != nil {
 		link.owner.failureCount = 0
 	}

@@ -59,6 +59,11 @@ func (p *Pool) IsLate(link *Link) bool {
 	return !link.isConnected || p.clock.IsDue(link.activeAt.Add(link.pings.getLateDelay()))
 }
 
+// IsReplyLate reports whether a reply that arrives now took longer than a vote takes, even if it answers the last request of link.
+func (p *Pool) IsReplyLate(link *Link) bool {
+	return p.clock.IsDue(link.pings.requestedAt.Add(link.pings.getLateDelay()))
+}
+
 // GetPingTime returns when l should get its next ping, or zero for never. With isEarly the first one follows
 // the request after half a round trip. The others follow once the vote is late, at doubling intervals. They
 // wait for earliestLate, and there are none if that is zero.
