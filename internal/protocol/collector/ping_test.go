@@ -104,11 +104,11 @@ func TestRemoteOwnersGetAnEarlyPingWhileASiteIsDown(t *testing.T) {
 func TestSlowOwnersGetNoMorePings(t *testing.T) {
 	h := newThreeSiteHarness(t)
 	for range 100 {
-		_, unanswered := h.runSiteCall()
+		_, unanswered := h.runSiteCall(2)
 		h.advanceTime(2 * linkpool.LateVoteMargin)
 		h.endorse(unanswered, clientwire.LoadNormal)
 	}
-	require.Equal(t, "the number of pings in 100 calls", len(h.pings), 4*linkpool.MaxPings)
+	require.Equal(t, "the number of pings in 100 calls", len(h.pings), 3*linkpool.MaxPings)
 }
 
 func TestBusyGroupGetsNoPings(t *testing.T) {

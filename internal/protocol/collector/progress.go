@@ -34,6 +34,12 @@ func (c *Collector) handleVotingTimeout(a *attempt) {
 	c.advanceVoting(a)
 }
 
+// extendAttempt lets a, whose deadline is due, wait until its next progress check.
+func (c *Collector) extendAttempt(a *attempt) {
+	a.deadline = timing.GetEarlier(a.call.Deadline, c.clock.Now().Add(progressCheckInterval))
+	c.handleVotingTimeout(a)
+}
+
 // askUnreachedOwners asks the owners that the overdue attempt a has skipped, whose links have failed, or that were not ready. An
 // awaited owner may never answer, so a majority may need them. It also replaces stalled links, because
 // TCP's backoff can outlast a partition by many seconds.
@@ -60,4 +66,11 @@ func (a *attempt) awaitsHandshakes(pool *linkpool.Pool) bool {
 		}
 	}
 	return a.voted.Count() < majority && owners.Count() >= majority
+}
+
+// awaitsRetransmissions reports whether a lacks a majority of votes only because of a congested path. A retry would discard the votes so far.
+func (a *attempt) awaitsRetransmissions(clock *timing.Clock) bool {
+	majority := a.group.Layout.Majority()
+	return a.isCongested && a.voted != 0 && a.failure.IsZero() && a.voted.Count() < majority && (a.voted|a.getAwaited()).Count() >= majority &&
+		!clock.IsDue(a.optional.sentAt.Add(linkpool.LinkTimeout))
 }
