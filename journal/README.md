@@ -152,6 +152,7 @@ Decisions:
 - [Root, fresh volumes, HAProxy and `load` on a mesh in use](decisions/ordinary-mistakes.md)
 - [Peers are admitted by an allow list](decisions/allow-list.md)
 - [Package layout](decisions/layout.md)
+- [The split of `admin`, and why there is no committed chain](decisions/admin-packages.md)
 - [Operations commands](decisions/operations-commands.md)
 - [A piped payload needs its size](decisions/payload-size.md)
 - [Porting the reproductions to anchor directories](decisions/ported-reproductions.md)
@@ -515,6 +516,7 @@ Decisions:
 - [Signatures without IFMA: fewer lanes, double precision, one inversion](decisions/signature-fma.md)
 - [Key tables before the first signature](decisions/key-tables.md)
 - [The client checks the signatures, and owners store them unverified](decisions/client-prechecks.md)
+- [Key tables of 1.5 KiB](decisions/compact-key-tables.md)
 - [Signature review](decisions/signature-review.md)
 - [Signatures in a server: new keys and cold caches](decisions/signature-server-cost.md)
 - [Signature verification: comb tables on eight lanes](decisions/signature-verification.md)

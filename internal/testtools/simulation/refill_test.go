@@ -95,6 +95,21 @@ func TestRefillComparesOnlyWhatItsSourceLacks(t *testing.T) {
 	})
 }
 
+func TestRefilledOwnerDoesNotCompareAPeerThatWasDown(t *testing.T) {
+	runImportScenario(t, 6, func(s *scenario) {
+		refilled, absent := s.nodes[0], s.nodes[5]
+		s.acceptImportedKeys(refilled)
+		absent.crash()
+		s.startRefill(refilled, s.nodes[1])
+		s.waitForRecovery(refilled)
+		s.limitComparison(matchReceiver(refilled))
+		refilled.restartProcess()
+		absent.start()
+		s.waitUntilSettled()
+		s.runFor(3 * longWait)
+	})
+}
+
 func TestInterruptedRefillResumes(t *testing.T) {
 	for name, interrupt := range map[string]func(s *scenario){
 		"target": func(s *scenario) { s.nodes[0].restartProcess() },
@@ -206,6 +221,22 @@ func TestFetchFromARevertedSourceCoversNoExport(t *testing.T) {
 		snapshot.resumeProcess(resumption{})
 		s.releasePackets(fetches)
 		s.runFor(copyTimeoutWait)
+	})
+}
+
+// The refilled owner cannot prove the mark void again, as in a restored epoch.
+func TestImportRevivesNoVoidMark(t *testing.T) {
+	runImportScenario(t, 5, func(s *scenario) {
+		s.isolateNodes(s.nodes[3:]...)
+		s.requireReason(s.nodes[0].getProcess().submit(certificateX), certificate.ReasonQuorumMet)
+		s.endorseAt(certificateY, s.nodes[3:]...)
+		s.requireMarkEverywhere(certificateY, false)
+		s.dropPackets(hasType[*wire.Read])
+		s.startRefill(s.nodes[0], s.nodes[4])
+		s.waitForRecovery(s.nodes[0])
+		if stored := s.checker.loadDurableRecord(s.nodes[0].current, scenarioKey); stored.FindVoidMark(certificateY.digest) == nil {
+			reportViolation("possiblyAcceptedDigests", "%s has imported %+v, expected a void mark for %s", s.nodes[0].id, stored.Marks, certificateY)
+		}
 	})
 }
 
