@@ -65,7 +65,7 @@ func (g *Group) GetDialedAt(slot int) time.Time { return g.owners[slot].dialedAt
 func (g *Group) CloseIfFailed(slot int, isCongested bool) {
 	link := g.owners[slot].voteLink
 	g.pool.CloseIfUnusable(link)
-	if isCongested && link.IsOpen() && link.keptUntil.IsZero() {
+	if isCongested && link.IsOpen() && link.openCount > 0 && link.keptUntil.IsZero() {
 		link.keptUntil = g.pool.clock.Now().Add(LinkTimeout)
 	}
 	g.pool.CloseIfStalled(link)
