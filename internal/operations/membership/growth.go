@@ -32,6 +32,8 @@ func (a *Manager) GrowGroups(ctx context.Context, hosts []meshdirectory.Host) (*
 		return nil, err
 	}
 	book := &a.Mesh.AddressBook
+	// `identity install` needs the admin directory's lock, which this command holds.
+	needsCertificates := book.Growth == topology.GrowthNone && a.Mesh.CA.IsExternal()
 	if book.Growth == topology.GrowthNone {
 		err = a.Mesh.BeginGrowth(hosts)
 	} else if book.Growth.IsUnfinished() {
@@ -46,6 +48,9 @@ func (a *Manager) GrowGroups(ctx context.Context, hosts []meshdirectory.Host) (*
 			return nil, err
 		}
 		a.ReportProgress("Step %d of %d: %s", book.Growth, topology.GrowthComplete, a.describeGrowthStep())
+		if needsCertificates {
+			return nil, errors.New("the added owners have no certificates yet; install those, start the nodes, and run this command again to continue")
+		}
 		if err := a.waitForGrowthStep(ctx); err != nil {
 			return nil, fmt.Errorf("the growth has stopped at step %d of %d, which is safe; run this command again to continue: %w", book.Growth, topology.GrowthComplete, err)
 		}

@@ -34,7 +34,9 @@ type History struct {
 	ShardCount int
 	Replicas   int
 	GroupCount int
-	Origin     time.Time
+	// HasAddedOwner is that of topology.Layout.
+	HasAddedOwner bool `json:",omitempty"`
+	Origin        time.Time
 	// TimedStart and Duration delimit the schedule of the timed part.
 	TimedStart time.Duration
 	Duration   time.Duration

@@ -161,7 +161,7 @@ func isAffected(o *Operation, groups map[topology.GroupID]bool) bool {
 func findAffectedGroups(histories []*History, nodes []topology.NodeID) map[topology.GroupID]bool {
 	groups := make(map[topology.GroupID]bool)
 	for _, node := range nodes {
-		groups[topology.Layout{Replicas: histories[0].Replicas}.Group(node)] = true
+		groups[topology.Layout{Replicas: histories[0].Replicas, HasAddedOwner: histories[0].HasAddedOwner}.Group(node)] = true
 	}
 	for _, history := range histories {
 		for index := range history.Operations {

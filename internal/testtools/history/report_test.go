@@ -48,3 +48,11 @@ func TestReportCountsTimeoutsAndEvidenceDelay(t *testing.T) {
 		t.Errorf("expected 1 unresolved request of 5000 ms, and 3 proofs stored after 10 ms:\n%s", report)
 	}
 }
+
+func TestAffectedGroupsOfAGrownMesh(t *testing.T) {
+	grown := &History{Replicas: 6, HasAddedOwner: true}
+	groups := findAffectedGroups([]*History{grown}, []topology.NodeID{5, topology.GrownLayout.Owner(2, topology.GrowableReplicas)})
+	if len(groups) != 2 || !groups[1] || !groups[2] {
+		t.Errorf("the affected groups are %v, expected 1 and 2", groups)
+	}
+}

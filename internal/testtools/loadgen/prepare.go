@@ -133,7 +133,10 @@ func (r *Run) fetchTopology(ctx context.Context, endpoint string, committees []h
 		}
 	}
 	r.stripes, r.epochCount = append(r.stripes, stripes...), response.EpochCount
-	r.History.Replicas, r.History.GroupCount = int(response.Replicas), len(response.Nodes)/int(response.Replicas)-len(response.RetiredGroups)
+	book := topology.AddressBook{Growth: topology.GrowthStep(response.GrowthStep)}
+	layout := book.GetLayout(int(response.Replicas))
+	r.History.Replicas, r.History.HasAddedOwner = layout.Replicas, layout.HasAddedOwner
+	r.History.GroupCount = len(response.Nodes)/layout.Replicas - len(response.RetiredGroups)
 	return nil
 }
 
