@@ -18,9 +18,11 @@ const (
 // The interval between reads (batching.go).
 const (
 	batchSampleDuration = 20 * time.Millisecond
-	maxReadInterval     = time.Millisecond
-	// minPutsPerRead is the expected number of records per interval below which a delay saves too little.
-	minPutsPerRead = 1.5
+	// The interval is the time in which putsPerRead records are expected, up to maxReadInterval.
+	putsPerRead     = 8
+	maxReadInterval = 3 * time.Millisecond
+	// minBatchedPutRate is the number of records per second below which the interval's timer costs more than it saves.
+	minBatchedPutRate = 1000
 )
 
 const (

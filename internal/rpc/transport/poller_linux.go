@@ -143,10 +143,11 @@ func (p *Poller) Poll(deadline time.Time) {
 }
 
 // PollWithInterval is Poll, except that it ignores the connections and deadline until interval has passed since their
-// last pass, unless that has left input unread. Wake and a watched descriptor still make it return at once.
+// last pass, unless that has left input unread. Wake and a watched descriptor still make it return at once. It may return early.
 func (p *Poller) PollWithInterval(deadline time.Time, interval time.Duration) {
 	if end := p.readAt.Add(interval); interval > 0 && !p.hasUnreadInput && time.Until(end) > minPauseDuration {
-		if !end.Equal(p.pauseSet.timerDeadline) {
+		// A signal ends most pauses, so one setting of the timer serves several.
+		if armed := p.pauseSet.timerDeadline; end.Before(armed) || time.Until(armed) <= 0 {
 			p.pauseSet.setTimer(end)
 		}
 		for _, event := range p.waitForEvents(p.pauseSet) {
