@@ -7,7 +7,7 @@ import (
 
 const (
 	legacySpaceRowSize = keySize + 16
-	spaceRowSize       = legacySpaceRowSize + 48
+	spaceRowSize       = legacySpaceRowSize + 72
 )
 
 // Period is the Unix milliseconds from First through Last. The zero value has none.
@@ -57,13 +57,16 @@ type spaceRow struct {
 	space  uint32
 	lowest uint64
 	frontier
+	outliers outliers
 	// endRank is the number of the run's entries through this space. It is 0 in a legacy run.
 	endRank int
 	// times include those of the records that the run has superseded or dropped.
 	times Times
 }
 
-func (r *spaceRow) coversRound(round uint64) bool { return r.lowest <= round && r.mayContain(round) }
+func (r *spaceRow) coversRound(round uint64) bool {
+	return r.lowest <= round && r.mayContain(round) && !r.outliers.excludes(round)
+}
 
 func (r *spaceRow) isPruned(pruned KeySet) bool {
 	return pruned.Contains(Key{Space: r.space, Round: r.highest})
@@ -96,7 +99,7 @@ func appendSpaceTable(buffer []byte, table spaceTable) []byte {
 	for _, row := range table {
 		buffer = appendFields(littleEndian.AppendUint32(buffer, row.space),
 			row.lowest, row.highest, row.present, uint64(row.endRank), row.times.Earliest, row.times.Latest, row.times.LatestUse,
-			row.times.Period.First, row.times.Period.Last)
+			row.times.Period.First, row.times.Period.Last, uint64(row.outliers.count), row.outliers.through, row.outliers.filter)
 	}
 	return buffer
 }
@@ -110,6 +113,7 @@ func decodeSpaceTable(data []byte, isLegacy bool) spaceTable {
 		table[i] = spaceRow{space: littleEndian.Uint32(encoded), lowest: getField(0), frontier: frontier{getField(1), getField(2)}, times: UnknownTimes}
 		if !isLegacy {
 			table[i].endRank, table[i].times = int(getField(3)), Times{getField(4), getField(5), getField(6), Period{getField(7), getField(8)}}
+			table[i].outliers = outliers{uint32(getField(9)), getField(10), getField(11)}
 		}
 	}
 	return table

@@ -46,7 +46,7 @@ func TestManyIdentitiesStayWithinTheDocumentedMemory(t *testing.T) {
 	const identityCount, connectionsPerIdentity = 32, 128
 	m := startTarget(t)
 	m.verifyBeside(m.signCertificates(3)) // connects
-	authority := m.OpenAdmin().CA()
+	authority := m.OpenAdmin().Mesh.CA
 	ctx, cancel := context.WithCancel(t.Context())
 	var connections, handshakes sync.WaitGroup
 	defer connections.Wait()

@@ -13,9 +13,9 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/reports"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector"
 	"github.com/wilhaven/qcmesh/internal/rpc/router"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
@@ -139,10 +139,27 @@ func TestForgedRecordIsInNoReportAndTakesNoKey(t *testing.T) {
 	}
 
 	meshtest.RequireEqual(t, "accepted rounds", listAcceptedRounds(t, p.Directory, exitSuccess, sinceEver), expected)
-	var exposure admin.Exposure
+	var exposure reports.Exposure
 	p.RunCommand(exitSuccess, "evidence", "exposure", "--json", "--signer", p.committee.GetMemberID(5)).DecodeJSON(&exposure)
 	meshtest.RequireEqual(t, "exposed releases", len(exposure.Releases), len(expected))
 	registerNextEpoch(p.Mesh, p.committee)
 	exported := readAcceptances(t, runPrune(p.Mesh, "--older-than=0", "--export-directory", t.TempDir()).Export.Path)
 	meshtest.RequireEqual(t, "exported acceptances", len(exported), len(expected))
+}
+
+func TestRestoreFromSnapshotsKeepsUnverifiedAcceptancesAndNoForgery(t *testing.T) {
+	t.Parallel()
+	p, owners := startPrecheckTest(t), []topology.NodeID{0, 1, 2, 3, 4, 5}
+	acceptedRound, forgedRound := p.acceptUnchecked(), p.storeForgery()
+	rollBack := p.BackUpDisks(owners...)
+	p.acceptNextRound()
+	rollBack()
+	waitForRecoveryState(t, p.Mesh, "qcmesh restore", owners...)
+	p.RunCommand(exitSuccess, "restore")
+
+	accepted := meshtest.SignFirst(p.committee, acceptedRound).HeadDigest
+	refusal := p.requireReason(meshtest.SignFirst(p.committee, forgedRound), certificate.ReasonSealed)
+	meshtest.RequireEqual(t, "digests of the forged round", len(refusal.PossiblyAcceptedDigests), 0)
+	refusal = p.requireReason(meshtest.SignConflict(p.committee, acceptedRound), certificate.ReasonSealed)
+	meshtest.RequireEqual(t, "digests of the accepted round", refusal.PossiblyAcceptedDigests, []certificate.Digest{accepted})
 }

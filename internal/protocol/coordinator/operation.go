@@ -64,7 +64,7 @@ func (c *Coordinator) getFacts(o *operation) verdict.Facts {
 		Round:       o.Certificate.Round,
 		Valid:       o.statements.Members,
 		Conflicting: o.conflicts.GetConflicting(),
-		Unlogged:    c.log.GetUnlogged(o.epoch),
+		Unlogged:    c.log.Proofs.GetUnlogged(o.epoch),
 	}
 }
 
@@ -112,7 +112,7 @@ func (c *Coordinator) revisitOperation(o *operation) {
 	}
 	switch {
 	case o.isFinished():
-	case c.host.IsDue(o.deadline):
+	case c.host.IsDue(o.deadline) || c.host.Err() != nil:
 		o.IsKeySpecific = o.stage == stageEvidence || o.stage == stageSeal || !o.attempt.markDeadline.IsZero()
 		c.finish(o, c.buildHold(certificate.ReasonNoMajority))
 	case o.VoteResponder == nil && !o.isLoading && c.host.IsDue(o.attempt.nextSend):

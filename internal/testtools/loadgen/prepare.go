@@ -14,6 +14,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/rpc/router"
@@ -26,6 +27,8 @@ const (
 	controlTimeout      = 3 * time.Second
 	registrationTimeout = 10 * time.Minute
 	pollInterval        = 200 * time.Millisecond
+	// connectMargin covers the wait for the last dials, and startMargin.
+	connectMargin = 4 * time.Second
 	// At most maxConnectingClients open connections at once, and connectingClientsPerThread for each thread.
 	maxConnectingClients, connectingClientsPerThread = 8, 2
 )
@@ -47,7 +50,7 @@ func Prepare(ctx context.Context, meshDirectory string, config Config, progress 
 	clientConfig.Coordinated, clientConfig.DisablePrecheck = config.Coordinated, config.DisablePrecheck
 	run := &Run{progress: progress, administrator: administrator, endpoints: clientConfig.Endpoints}
 	fmt.Fprintf(progress, "Signing %d certificates\n", config.countPerShard(config.Rate, config.WarmUp+config.Duration))
-	run.Workload, err = newWorkloadWithSecret(administrator.Mesh(), administrator.DeriveSecret("load signers"), config)
+	run.Workload, err = newWorkloadWithSecret(administrator.GetMeshName(), administrator.Mesh.DeriveSecret("load signers"), config)
 	if err != nil {
 		return nil, err
 	}
@@ -57,7 +60,7 @@ func Prepare(ctx context.Context, meshDirectory string, config Config, progress 
 	}
 	err = run.registerPopulation(ctx)
 	if err == nil {
-		err = run.connectClients(ctx, administrator.CA())
+		err = run.connectClients(ctx, administrator.Mesh.CA)
 	}
 	if err != nil {
 		run.Close()
@@ -105,7 +108,7 @@ func (r *Run) waitForPlacements(ctx context.Context, committees []history.Commit
 func (r *Run) fetchTopology(ctx context.Context, endpoint string, committees []history.Committee) error {
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
-	placements := make(map[admin.EpochName]topology.Stripes)
+	placements := make(map[meshclient.EpochName]topology.Stripes)
 	// The first call skips an old mesh's history. A later one reads what was registered since.
 	request := &qcmeshv1.GetTopologyRequest{PlacementOffset: r.epochCount, CurrentOnly: r.stripes == nil}
 	var response *qcmeshv1.GetTopologyResponse
@@ -116,7 +119,7 @@ func (r *Run) fetchTopology(ctx context.Context, endpoint string, committees []h
 			return err
 		}
 		for _, placement := range response.Placements {
-			name := admin.EpochName{Committee: placement.Committee, Epoch: placement.Epoch}
+			name := meshclient.EpochName{Committee: placement.Committee, Epoch: placement.Epoch}
 			for _, group := range placement.Groups {
 				placements[name] = append(placements[name], topology.GroupID(group))
 			}
@@ -124,7 +127,7 @@ func (r *Run) fetchTopology(ctx context.Context, endpoint string, committees []h
 	}
 	stripes := make([]topology.Stripes, len(committees))
 	for index, committee := range committees {
-		stripes[index] = placements[admin.EpochName{Committee: committee.Name, Epoch: committee.Epoch}]
+		stripes[index] = placements[meshclient.EpochName{Committee: committee.Name, Epoch: committee.Epoch}]
 		if stripes[index] == nil {
 			return fmt.Errorf("%s does not know committee %q epoch %d", endpoint, committee.Name, committee.Epoch)
 		}
@@ -149,9 +152,7 @@ func (r *Run) connectClients(ctx context.Context, authority *ca.CA) error {
 	dials := make([]router.Dials, len(r.clients))
 	for index, c := range r.clients {
 		connectors.Go(func() (err error) {
-			ctx, cancel := context.WithTimeout(ctx, r.config.Timeout)
-			defer cancel()
-			dials[index], err = router.GetClientInternals(c).Router.StartConnecting(ctx)
+			dials[index], err = r.startConnecting(ctx, c)
 			return err
 		})
 	}
@@ -160,4 +161,21 @@ func (r *Run) connectClients(ctx context.Context, authority *ca.CA) error {
 	}
 	// All clients wait together for the verifiers that are slow or down.
 	return slices.Concat(dials...).Wait(ctx)
+}
+
+// startConnecting retries, because the handshakes of other shards can make a lookup time out. It
+// never delays a fixed start: the warm-up opens the remaining connections.
+func (r *Run) startConnecting(ctx context.Context, c *client.Client) (router.Dials, error) {
+	timeout := r.config.Timeout
+	if start := r.config.StartAt; !start.IsZero() {
+		timeout = min(timeout, time.Until(start)-r.config.WarmUp-connectMargin)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for {
+		dials, err := router.GetClientInternals(c).Router.StartConnecting(ctx)
+		if err == nil || SleepUntil(ctx, time.Now().Add(pollInterval)) != nil {
+			return dials, err
+		}
+	}
 }

@@ -10,6 +10,7 @@ func init() {
 	)
 	mutants = append(mutants,
 		mutant{"early: the highest round counts as new", []edit{{keys, "key.Round > highest", "key.Round >= highest"}}},
+		mutant{"early: an outlier counts as new", []edit{{keys, " && !e.outliers[key]", ""}}},
 		mutant{"early: one peer's rounds suffice", []edit{{rounds, " && r.recovery.CanVoteAfterReading(e.selectListing(first))", ""}}},
 		mutant{"early: one page of rounds suffices", []edit{{rounds, "e.firstSpace = first", "e.firstSpace = 0"}}},
 		mutant{"early: one peer's record suffices", []edit{{keyCopy, "r.recovery.CanVoteAfterReading(open.joined)", "open.joined != 0"}}},
@@ -29,7 +30,7 @@ func init() {
 		mutant{"early: rounds without their sender's prunes", []edit{
 			{"protocol/replica/source.go", "\t\th.Send(from, reply)", "if _, isRounds := reply.(*wire.RoundScanReply); isRounds {\nheader.Dependency = h.DependOn(0)\n}\nh.Send(from, reply)"},
 		}},
-		mutant{"early: votes during a restore", []edit{{recovery, "return r.run.restoreID != 0 || r.isRestoreUnsealed()", "return false"}}},
+		mutant{"early: votes during a restore", []edit{{recovery, "return r.run.restoreID != 0 || r.host.IsRestorePending()", "return false"}}},
 		mutant{"early: a vote with a successor's incarnation", []edit{{recovery, "r.getHighestIncarnation() <= a.incarnation && ", ""}}},
 		mutant{"early: endorsements take their vector later", []edit{{merge, "h.Active && reply.Endorsed", "reply.Endorsed"}}},
 		mutant{"early: votes outlast the disk's trust", []edit{{"protocol/recovery/trust.go", "r.endEarlyVotes()", ""}}},
