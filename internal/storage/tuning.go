@@ -55,7 +55,7 @@ var defaultLimits = limits{
 	journalStepSize:        256 << 10,
 	maxJournalSize:         32 << 20,
 	initialJournalSize:     1 << 20,
-	minJournalWrapInterval: 2 * time.Second,
+	minJournalWrapInterval: 2500 * time.Millisecond,
 	checkpointInterval:     10 * time.Second,
 	maxWriteBackDuration:   250 * time.Millisecond,
 	minFlushEntryCount:     16 << 10,
@@ -71,17 +71,20 @@ var defaultLimits = limits{
 }
 
 // drawLimits returns defaultLimits with randomly lowered thresholds. The owners of a group have
-// the same records. With equal thresholds they would all rotate and flush at the same moment,
+// the same records. With equal thresholds they would all checkpoint, rotate and flush at the same moment,
 // and no majority would be free of that work.
 func drawLimits() *limits {
 	drawn := defaultLimits
 	drawn.segmentSize -= rand.N(drawn.segmentSize / 4)
 	drawn.initialJournalSize -= rand.N(drawn.initialJournalSize/sectorSize/4) * sectorSize
+	// A checkpoint is due at half of the journal, whose size follows these two.
+	drawn.maxJournalSize -= rand.N(drawn.maxJournalSize/sectorSize/4) * sectorSize
+	drawn.minJournalWrapInterval -= rand.N(drawn.minJournalWrapInterval / 2)
 	drawn.checkpointInterval -= rand.N(drawn.checkpointInterval / 4)
-	drawn.minFlushEntryCount -= rand.N(drawn.minFlushEntryCount / 4)
+	drawn.minFlushEntryCount -= rand.N(drawn.minFlushEntryCount / 2)
 	drawn.maxFlushEntryCount -= rand.N(drawn.maxFlushEntryCount / 4)
 	drawn.maxReplaySize -= rand.N(drawn.maxReplaySize / 4)
-	drawn.flushInterval -= rand.N(drawn.flushInterval / 4)
+	drawn.flushInterval -= rand.N(drawn.flushInterval / 2)
 	drawn.scrubInterval -= rand.N(drawn.scrubInterval / 4)
 	drawn.partitionSize -= rand.N(drawn.partitionSize / 8)
 	drawn.deadPercentJitter = rand.N[Position](maxDeadPercent / 4)

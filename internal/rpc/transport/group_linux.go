@@ -7,9 +7,12 @@ import (
 	"time"
 )
 
+// See journal/decisions/tail-latency.md.
+const maxSharedPollers = 4
+
 var (
-	// Half of the threads read at most, which leaves the others to the senders.
-	sharedPollers = make([]sharedPoller, max(runtime.GOMAXPROCS(0)/2, 1))
+	// Half of the threads read at most, which leaves the others to the senders. More than maxSharedPollers only add wake-ups.
+	sharedPollers = make([]sharedPoller, min(max(runtime.GOMAXPROCS(0)/2, 1), maxSharedPollers))
 	groupCount    atomic.Uint64
 )
 

@@ -24,6 +24,8 @@ const (
 	startMargin = time.Second
 	// warmUpMargin lets a warm-up that overloads a cold mesh finish before that.
 	warmUpMargin = 12 * time.Second
+	// A request leaves about garbageBytesPerRequest. A ballast has room for that, up to maxBallastBytes.
+	garbageBytesPerRequest, maxBallastBytes = 2 << 10, 1 << 30
 )
 
 // Run is a workload that is registered on a mesh, and its connected clients.
@@ -55,6 +57,7 @@ func (r *Run) Close() error {
 // the verifiers' resource use and evidence.
 func (r *Run) Execute(ctx context.Context) error {
 	start := r.config.StartAt
+	defer runtime.KeepAlive(make([]byte, r.config.computeBallastBytes()))
 	runtime.GC() // so that the garbage of preparation does not cause a timed collection
 	if err := r.warmUpBeforeStart(ctx); err != nil {
 		return err
@@ -104,6 +107,12 @@ func (r *Run) warmUpBeforeStart(ctx context.Context) error {
 		}
 	}
 	return r.SendWarmUp(ctx, r.Submit)
+}
+
+// computeBallastBytes returns the size of an unused allocation that makes garbage collections
+// rare. Each delays all clients of the process together, which separate services would not be.
+func (c *Config) computeBallastBytes() int {
+	return min(c.countPerShard(c.Rate, c.WarmUp+c.Duration), maxBallastBytes/garbageBytesPerRequest) * garbageBytesPerRequest
 }
 
 // SleepUntil returns at deadline, or with an error when ctx ends.
