@@ -26,10 +26,11 @@ const (
 )
 
 // releaseMemoryAfterBursts returns unused memory to the operating system after each
-// burst of allocations, until ctx ends. It also keeps the runtime's memory limit current.
+// burst of allocations, until ctx ends. It also keeps the runtime's memory limit and GC percentage current.
 // countExternalBytes returns the resident memory that the runtime does not manage.
 func releaseMemoryAfterBursts(ctx context.Context, countExternalBytes func() int) {
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	gcPercent, isGCPercentAutomatic := defaultGCPercent, os.Getenv("GOGC") == ""
 	var previousTotal, burstBytes, quietCount uint64
 	var memoryLimit int64
 	for ticks := time.Tick(allocationSampleInterval); ; {
@@ -42,6 +43,10 @@ func releaseMemoryAfterBursts(ctx context.Context, countExternalBytes func() int
 		metrics.Read(samples)
 		allocated := samples[0].Value.Uint64() - previousTotal
 		previousTotal += allocated
+		if percent := chooseGCPercent(samples[1].Value.Uint64(), allocated); percent != gcPercent && isGCPercentAutomatic {
+			gcPercent = percent
+			debug.SetGCPercent(percent) // stops the world
+		}
 		quietCount++
 		if allocated >= maxQuietBytes {
 			burstBytes, quietCount = burstBytes+allocated, 0
@@ -52,6 +57,22 @@ func releaseMemoryAfterBursts(ctx context.Context, countExternalBytes func() int
 			debug.FreeOSMemory()
 		}
 	}
+}
+
+// A heap of minLargeHeapBytes, as thousands of connections cause, gets largeHeapGCPercent
+// while that leaves minCollectionIntervalCount between two collections.
+const (
+	defaultGCPercent, largeHeapGCPercent = 100, 40
+	minLargeHeapBytes                    = 64 << 20
+	minCollectionIntervalCount           = 3
+)
+
+// chooseGCPercent returns the percentage for a heap that has allocated allocatedBytes in the last interval.
+func chooseGCPercent(liveBytes, allocatedBytes uint64) int {
+	if liveBytes >= minLargeHeapBytes && allocatedBytes*minCollectionIntervalCount <= liveBytes*largeHeapGCPercent/100 {
+		return largeHeapGCPercent
+	}
+	return defaultGCPercent
 }
 
 // softMemoryLimitBytes leaves the executable room in a verifier's documented 512 MiB.
