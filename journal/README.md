@@ -565,6 +565,7 @@ Decisions:
 - [Committing a slow log directly](decisions/direct-commit.md)
 - [A commit thread outside Go's scheduler](decisions/commit-thread.md)
 - [An interval between reads](decisions/read-interval.md)
+- [The tail with prechecks, and 60 verifiers on one machine](decisions/tail-latency.md)
 - [A full disk could neither be pruned nor started on](decisions/full-disk-reserve.md)
 - [Large stores, measured](decisions/large-store-measurements.md)
 - [A salvage of the damaged files only](decisions/local-repair.md)

@@ -35,3 +35,16 @@ no longer links the package, and `TestPublicPackagesLinkNoAssemblyOrServerCode` 
 ## The connection of VerifyAt
 
 It speaks another protocol than votes, so it is a second one to its verifier. It now closes after 10 s without a call. Carrying both protocols on one connection would need no timer, and was not built.
+
+## Garbage in a long run
+
+The runs above ended before the heap had doubled. With 10,000 connections about 105 MB are live, and a request leaves about 3 KB, spread over a dozen sources of which none has more than 13%.
+A verifier now collects at 40% instead of 100% while its live heap exceeds 64 MiB and that leaves 3 s between collections. A burst of handshakes or a refill keeps 100%.
+A lower memory limit was not tried, because it collects continuously while the live heap grows towards it.
+
+| Six verifiers, 10,000 clients, 2,000/s, on four overloaded CPUs; one run each | RSS after 65 s, MiB | Seconds between collections of about 100 ms of CPU |
+|---|---|---|
+| 100% | 293 to 332 | 11 to 19 |
+| 40% | 211 to 248 | 5 to 8 |
+
+On a quiet machine, after 7 s at 3,000/s from 10,000 clients, RSS was 199 MiB with `tlsbuffer` and 254 without, and CPU 882 and 912 µs per certificate. So the package stays.

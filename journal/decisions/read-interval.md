@@ -73,3 +73,25 @@ At 333/s a request wakes an owner's threads about 3.5 times, and three is the le
 
 - Waiting for the commit in flight looked free, and needs no timer. It gained nothing, because at this rate a commit collects only two requests.
 - A raw blocking call has fewer system calls than parking. It keeps a processor busy in the runtime's eyes, so the monitor thread stays awake, and there were more thread switches.
+
+## With prechecks: only during a commit
+
+Once clients [check the signatures](client-prechecks.md), an owner's time is mostly wake-ups, and the interval above no longer paid for its timer. The same kind of machine, 5,000 signers, single runs of 4 s;
+`bench/rejected/wake-ups.patch` has the variants.
+
+| Rate | Rule | CPU | p50 ms | p99 ms |
+|--:|---|--:|--:|--:|
+| 3,000 | The interval above | 832 | 1.8 | 3.4 |
+| | No read during a commit, for up to 4 ms; no other interval | 755 | 1.6 | 3.4 |
+| | The same, with the commit thread pinned to the loop's current CPU | 721 | 1.6 | 3.3 |
+| | The same, and anti-entropy on the loop, which is not safe | 707 | 1.6 | 3.4 |
+| | Pinned, and 1 ms between all reads | 673 | 1.8 | 3.4 |
+| 25,000 | The interval above | 253 | 4.6 | 12.0 |
+| | No read during a commit | 205 | 6.6 | 14.1 |
+| | No interval | 262 | 3.6 | 8.3 |
+
+A vote waits for the commit in flight anyway, so reading during it gains only the overlap of a request's own work. That is a few per cent of the latency at 3,000/s, and half of it at 25,000/s.
+The kept rule therefore pauses only during a commit, and only for the time in which eight records are expected: 2.7 ms at 3,000/s, and 0.3 ms at 25,000/s. One setting of the timer serves
+several commits. With 20,000 signers at 3,000/s it cost 751 µs.
+
+Pinning gained 4% at 3,000/s and 3% at 333/s, which is within the noise, and would tie the thread to a CPU that another process may take. It was not kept.
