@@ -105,6 +105,7 @@ Decisions:
 - [Overload from thousands of clients, and sprays](decisions/overload-control.md)
 - [Who owns the Go client's state](decisions/collector-ownership.md)
 - [Lost packets while a site is down](decisions/lost-packets.md)
+- [A client on a congested path](decisions/congested-paths.md)
 - [A gateway or a watch that cannot work says so](decisions/silent-clients.md)
 - [Why gRPC and JSON are slower than the Go client](decisions/stock-clients.md)
 

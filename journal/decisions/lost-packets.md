@@ -50,6 +50,7 @@ Rejected by reasoning:
 A late vote usually means a busy owner, and a ping must not add to that. Three rules bound them, each with a test. No late ping precedes the attempt's first vote. An attempt with a declined request
 sends none. A link has three, and gets them back only with a vote that is not late, judged by the shortest round trip that it has seen.
 A smoothed estimate was rejected: it would rise with the queue, and pings would resume. The cost is that a route which becomes 10 ms longer gets no pings until its next connection.
+These rules did not suffice for thousands of clients behind one queue; [congested-paths.md](congested-paths.md) replaces the first.
 
 ## The site's return
 
