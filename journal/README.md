@@ -566,6 +566,7 @@ Decisions:
 - [A commit thread outside Go's scheduler](decisions/commit-thread.md)
 - [An interval between reads](decisions/read-interval.md)
 - [A full disk could neither be pruned nor started on](decisions/full-disk-reserve.md)
+- [The bytes of a decision](decisions/decision-size.md)
 - [Large stores, measured](decisions/large-store-measurements.md)
 - [A salvage of the damaged files only](decisions/local-repair.md)
 - [Scans for marks that follow their selection](decisions/mark-scans.md)

@@ -142,9 +142,14 @@ func (m *markScan) listEpochs(selector summarySelector, cursor markCursor) (*qcm
 		return page, nil
 	}
 	lastID := min(listing.nextID+maxPageMarks, selector.epochCount) - 1
-	spaces, err := m.store.ListSpaces(listing.nextID, lastID)
-	if err != nil {
-		return nil, err
+	var spaces []storage.SpaceSummary
+	for firstID := listing.nextID; firstID <= lastID; firstID += markStepLength {
+		added, err := m.store.ListSpaces(firstID, min(firstID+markStepLength-1, lastID))
+		if err != nil {
+			return nil, err
+		}
+		spaces = append(spaces, added...)
+		m.job.PauseIfDue()
 	}
 	listing.nextID = lastID + 1
 	for _, space := range spaces {

@@ -29,5 +29,21 @@ The index has each epoch's earliest mark, latest mark and latest use, so the che
 
 ## `acceptances`
 
-It shares the export's join and the exposure's reasons for an incomplete list. b5f7457 stored the time of the latest pruned mark in the registry, and so could call a recent period complete after a prune.
-The registry has no such field now, so the command exits 4 once a selected epoch is entirely pruned, and 3 if one is partly pruned or restored, whatever the period.
+It shares the export's join and the exposure's reasons for an incomplete list. At first it exited 4 once any selected epoch was pruned, so it never succeeded after the first retention run.
+
+| Source of a bound for the pruned releases' times | Result |
+|---|---|
+| The time of the prune | After a daily prune, `--since` yesterday still precedes it. |
+| The first mark of the successor epoch | Wrong for a manual prune of an epoch in use. |
+| A field in the signed update, as in b5f7457 | It changes the formats of the log, the snapshot and the admin journal, and manual and earlier prunes have none. Not built. |
+| **Each store keeps the latest time that it has pruned** | Chosen. Whole epochs take it from the index. For a prefix of rounds, the store reads the last pruned record, and then only those that the timeline cannot exclude. |
+
+A store that may lack records (empty, salvaged, stale, or upgraded after a prune) takes the current time. The command uses the lowest time that a majority stays within, because any majority has a mark of each acceptance.
+The time comes with the last page of the scan itself: a separate request could reach another majority, which has not pruned yet.
+
+It is one time per store, so a prune in another committee counts too. A retired group cannot answer, so its pruned releases are not dated. A restore is dated by its ID, with an hour of tolerance.
+
+`--since` did use the index, but only to skip whole runs, of up to 16 GiB, and the command alone applied `--until`. So a day 60 days ago read and transferred 60 days.
+The owners now apply both. Each run has a timeline of 256 spans, and a re-check's time, which may be in the future, no longer selects its record.
+
+The command wrote all six owners' copies of a mark to temporary files, which was a quarter of its CPU time. It now joins 32,768 marks in memory first.

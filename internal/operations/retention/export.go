@@ -29,8 +29,8 @@ import (
 )
 
 const (
-	// maxExportingGroups bounds the open files and the memory of an export.
-	maxExportingGroups = 4
+	// maxExportingGroups bounds the open files of an export, and maxJoiningGroups its memory.
+	maxExportingGroups, maxJoiningGroups = 16, 4
 )
 
 // exportFormat recognizes no file: once its epochs are pruned, an export cannot be written again.
@@ -167,6 +167,7 @@ func (e *exporter) exportGroups(ctx context.Context, groups []topology.GroupID, 
 	e.encoder = json.NewEncoder(buffered)
 	exports, ctx := errgroup.WithContext(ctx)
 	exports.SetLimit(maxExportingGroups)
+	joinSlots := make(chan struct{}, maxJoiningGroups)
 	for _, group := range groups {
 		exports.Go(func() error {
 			marks := reports.MarkSet{Directory: e.directory}
@@ -174,6 +175,8 @@ func (e *exporter) exportGroups(ctx context.Context, groups []topology.GroupID, 
 			if _, err := scanGroup(ctx, reports.GroupScan{Group: group, Request: e.request, Visit: marks.AddPage}); err != nil {
 				return err
 			}
+			joinSlots <- struct{}{}
+			defer func() { <-joinSlots }()
 			return marks.VisitJoined(e.writeAcceptance)
 		})
 	}
