@@ -28,7 +28,7 @@ With nine signatures and a client name of 15 bytes, by the layouts:
 | Padding | 2 | 1 |
 | All but the registry | 721 | 724 |
 
-Three quarters of the later versions in the first run added signatures, because the load re-checks with other signers. Prechecks add no writes.
+Most later versions in the first run added signatures, because the load re-checks with other signers. Prechecks add no writes.
 The registration of 20,000 signers wrote 17 MB once, which was 470 and 320 bytes per decision in these short runs.
 
 ## Changes
