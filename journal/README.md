@@ -568,6 +568,7 @@ Decisions:
 - [An interval between reads](decisions/read-interval.md)
 - [The tail with prechecks, and 60 verifiers on one machine](decisions/tail-latency.md)
 - [A full disk could neither be pruned nor started on](decisions/full-disk-reserve.md)
+- [The bytes of a decision](decisions/decision-size.md)
 - [Large stores, measured](decisions/large-store-measurements.md)
 - [A salvage of the damaged files only](decisions/local-repair.md)
 - [Scans for marks that follow their selection](decisions/mark-scans.md)
