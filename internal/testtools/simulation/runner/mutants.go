@@ -84,6 +84,7 @@ func (a *Acceptor) AdoptHighestPromise(other *wire.AcceptorState) {
 	}},
 	{"cursors that survive a peer's rollback", []edit{
 		{"protocol/replica/cursors.go", "min(cursor.Position, boots[index+1].start.Position)", "cursor.Position"},
+		{"protocol/replica/source.go", "r.resolveCursor(served)", "r.resolveCursor(m.From)"},
 	}},
 	{"cursors that survive corruption", []edit{
 		{"protocol/replica/replica.go", "r.cursors = cursorState{}", "r.cursors.boots = nil"},
