@@ -106,6 +106,7 @@ Decisions:
 - [Overload from thousands of clients, and sprays](decisions/overload-control.md)
 - [Who owns the Go client's state](decisions/collector-ownership.md)
 - [Lost packets while a site is down](decisions/lost-packets.md)
+- [A client on a congested path](decisions/congested-paths.md)
 - [A gateway or a watch that cannot work says so](decisions/silent-clients.md)
 - [Why gRPC and JSON are slower than the Go client](decisions/stock-clients.md)
 
@@ -566,7 +567,9 @@ Decisions:
 - [Committing a slow log directly](decisions/direct-commit.md)
 - [A commit thread outside Go's scheduler](decisions/commit-thread.md)
 - [An interval between reads](decisions/read-interval.md)
+- [The tail with prechecks, and 60 verifiers on one machine](decisions/tail-latency.md)
 - [A full disk could neither be pruned nor started on](decisions/full-disk-reserve.md)
+- [The bytes of a decision](decisions/decision-size.md)
 - [Large stores, measured](decisions/large-store-measurements.md)
 - [A salvage of the damaged files only](decisions/local-repair.md)
 - [Scans for marks that follow their selection](decisions/mark-scans.md)
