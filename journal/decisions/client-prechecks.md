@@ -76,7 +76,7 @@ Peers list up to eight such rounds separately, but a forger can send more. So an
 ## Tests
 
 The simulator has a kind of schedule with prechecking clients and forgers, whose checker also requires that no verified record and no read has a forged statement. 15,000 such schedules passed, of which 5,782 had a
-majority endorse a forgery. 19 mutants each remove one rule above, and each is detected. Three were not at first: their scenarios showed only a lack of progress or a panic, so two scenarios and one mutant were rewritten.
+majority endorse a forgery. 21 mutants each remove one rule above, and each is detected. Three were not at first: their scenarios showed only a lack of progress or a panic, so two scenarios and one mutant were rewritten.
 With prechecks forced on, the client's, the gateway's, the verdicts' and the operations' tests and two `chaos` runs of 108,000 requests passed. `chaos` has no forger.
 
 ## First results: the gain was small
@@ -184,6 +184,25 @@ The gateway's own CPU rose from about 62 µs per call to 73 with IFMA, and to 10
 | Keeping the valid statements of a forged record | It needs a state per signature, and protects nothing. |
 | Storing a sample as verified | About 9% of all records would differ between owners, and be copied and written twice. |
 | Authenticating every record for retention's ages | The index could then date no epoch. |
+
+## The chosen design at each rate
+
+The EPYC without IFMA, with six nodes on 16 vCPUs and one disk, and the generator on the other 16. Three rounds of 3 s, or 5 s at 3,000 a second. The host withheld 0.2 to 2.7% of a round's CPU time.
+
+| Offered | Verdicts in the last second | p99 ms | CPU of the verifiers; of the generator |
+|--:|---|---|---|
+| 3,000 | All | 3.2, 3.2, 3.3 | 847, 846, 850; 486 to 518 |
+| 15,000 | All | 7.7, 6.0, 6.6 | 330, 302, 322; 391 to 407 |
+| 22,000 | All | 11.8, 10.4, 9.2 | 281, 264, 261; 348 to 350 |
+| 30,000 | All | 18.5, 18.1, 13.7 | 241, 229, 223; 272 to 275 |
+| 45,000 | All | 42, 34, 30 | 242, 222, 211; 221 to 225 |
+| 60,000 | 49,000; 51,800; 52,600 | 462 to 965 | 215, 205, 193; 203 to 207 |
+| 75,000 | 53,600; 54,700; 55,500 | 1,000, the timeout | 217, 201, 201; 177 to 182 |
+
+The goal of 840 µs at 3,000 a second is missed by 1%. The prototype's 78,000 is not reached. At 75,000 the owners still check 11 to 12% of the certificates, which is 22% of their CPU time: by design the re-checks,
+the samples and each epoch's first certificate, and also any that a busy client leaves to them. The generator then uses about 14 of its 16 vCPUs, 55% of that for signatures, so it may be the limit.
+
+Not measured: any latency or saturation on a quiet machine with IFMA, clients in separate processes, and a gateway under a spray or a failure.
 
 ## What it costs
 
