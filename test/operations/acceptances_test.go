@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
@@ -76,6 +78,10 @@ func TestAuditorListsAcceptancesOfPeriod(t *testing.T) {
 	meshtest.RequireEqual(t, "rounds after the prune", listAcceptedRounds(t, auditor, exitReconcile, sinceEver), []uint64{min(first, second), max(first, second), third})
 	meshtest.RequireEqual(t, "rounds since a pruned release", listAcceptedRounds(t, auditor, exitReconcile, "--since", boundary), []uint64{second, third})
 	meshtest.RequireEqual(t, "rounds since the last pruned release", listAcceptedRounds(t, auditor, exitSuccess, "--since", afterPruned), []uint64{third})
+	// An owner with an empty disk assumes that everything before its start is pruned.
+	mesh.KillNodes(1)
+	meshtest.RequireNoError(t, os.RemoveAll(config.GetDataDirectory(mesh.Directory, 1)))
+	mesh.StartNodes(1)
 	meshtest.RequireEqual(t, "rounds of usd since then", listAcceptedRounds(t, auditor, exitSuccess, "--since", afterPruned, "--committee", "usd"), nil)
 	if output := mesh.RunCommand(exitSuccess, "acceptances", "--committee", "eur", "--since=2999-01-01t00:00:00z"); !strings.Contains(output.Stderr, "omits every release") {
 		t.Errorf("standard error is %q for a future --since, expected a warning", output.Stderr)
