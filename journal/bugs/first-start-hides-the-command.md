@@ -7,7 +7,7 @@
 | 14, such as 116003147 | After a rollback of all machines, a group without epochs had new and unvouched disks. It asked for `resume` only once its new disks were trusted, which needs [trusted disks in group 0](rolled-back-registry-confirms-first-start.md). Until then it named no command. | It asks as soon as it would need its unvouched disks after that confirmation. Otherwise its nodes name the other groups and the commands. |
 | 116136937 | The same rule, without any rollback. A power loss interrupted a mesh's first start, and groups 0 and 2 each waited for the other's unvouched disks. Neither asked for `resume`, so the command would have signed nothing. | The same. |
 | 116060064, 116102881 | The simulator sent an update once, to a silently reverted owner, which then noticed its snapshot and correctly answered "unavailable". | The simulator asks again after that error, as the command does. |
-| 115112256 | It sent the update to an owner that was still recovering. | The same, only if the owner was not active when asked. |
+| 115112256; later 231560503 | It sent the update to an owner that was still recovering, or that had yet to notice a pause. | The same, only if the owner has been in a recovery since it was asked. |
 
 The first guess was that all of the first 15 were a matter of wording. Seed 116136937 was a deadlock.
 

@@ -151,15 +151,16 @@ func (m *mesh) drawProcess(group topology.GroupID) *process {
 	return drawElement(m.random, m.getOwners(group)...).findProcess(m.random.Uint64())
 }
 
-// applyUpdate returns once update is stored. All registry owners must run. Like the command, it asks again
-// if the owner was still recovering, or has since noticed that it was resumed. Any other error is final.
+// applyUpdate returns once update is stored. All registry owners must run. Like the command, it asks again if the
+// owner was recovering, or has since recovered or noticed that it was resumed. Any other error is final.
 func (m *mesh) applyUpdate(update *registry.Update) {
-	var wasActive bool
 	var result *error
+	var hasRecovered func() bool
 	m.runUntil(func() error {
-		if result == nil || errors.Is(*result, host.ErrResumed) || !wasActive && errors.Is(*result, host.ErrUnavailable) {
+		if result == nil || errors.Is(*result, host.ErrResumed) || errors.Is(*result, host.ErrUnavailable) && hasRecovered() {
 			p := m.drawProcess(topology.RegistryGroup)
-			wasActive = p.verifier.Active
+			wasActive, incarnation := p.verifier.Active, p.verifier.Recovery.GetIncarnation()
+			hasRecovered = func() bool { return !wasActive || p.verifier.Recovery.GetIncarnation() != incarnation }
 			result = p.proposeUpdate(update)
 		}
 		return *result
