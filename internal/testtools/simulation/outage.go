@@ -141,7 +141,12 @@ func (m *mesh) endFaultsWithoutSite(site int) {
 	intact := slices.DeleteFunc(slices.Clone(running), func(n *node) bool {
 		return slices.ContainsFunc(running, func(owner *node) bool { return owner.group == n.group && owner.isMarkedByLateReport() })
 	})
-	m.runUntilTimeout(maxOutageDuration, func() error { return checkActive(intact) })
+	m.runUntilTimeout(maxOutageDuration, func() error {
+		if m.addressBook.Growth.IsUnfinished() { // It has begun meanwhile, and three initial owners are no quorum of six.
+			return nil
+		}
+		return checkActive(intact)
+	})
 	m.mark(coldStartWithoutSite)
 }
 
