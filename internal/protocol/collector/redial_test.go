@@ -141,3 +141,16 @@ func TestOwnerThatRefusesConnectionsIsDialedAgainSoon(t *testing.T) {
 		h.advanceTime(600 * time.Millisecond)
 	}
 }
+
+func TestOwnersBeyondAMajorityAreSpareAndOptional(t *testing.T) {
+	h := connectHarness(t, 6)
+	h.startCall(false, time.Minute)
+	h.closeLinks(h.takeRequests())
+	h.advanceTime(time.Minute)
+	h.takeRequests()
+	h.startCall(false, time.Minute)
+	required, optional := h.requireVoteRequests(4, 2)
+	for index, sent := range append(required, optional...) {
+		require.Equal(t, "IsSpare", sent.link.IsSpare, index >= 4)
+	}
+}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -28,6 +29,13 @@ const (
 	minRemainingTime = time.Second
 	// addressQueueCount is the number of queues among which the clients' addresses are divided.
 	addressQueueCount = 256
+
+	// spareProtocol is the ALPN entry of a connection that its client needs only if another fails. No server selects it.
+	spareProtocol = "qcmesh-spare/1"
+	// firstInputBytes of a ClientHello from crypto/tls include its ALPN entries, whatever the server's name.
+	firstInputBytes = 512
+	// A spare connection waits for up to maxSpareDelay, which leaves its handshake half of the timeout.
+	maxSpareDelay, sparePollInterval = 5 * time.Second, 5 * time.Millisecond
 )
 
 var errAbandoned = errors.New("the connection was closed, or had almost timed out, before its TLS handshake began")
@@ -35,6 +43,7 @@ var errAbandoned = errors.New("the connection was closed, or had almost timed ou
 // HandshakeLimiter keeps a burst of TLS handshakes from delaying established connections. A
 // handshake needs a permit while it computes, and returns it while it waits for the other end.
 // Handshakes that have started come first. The others start in order of arrival, in round robin among addresses.
+// Those of spare connections come last: after a restart, a third of all can wait without delaying a verdict.
 type HandshakeLimiter struct {
 	// ReportWait, if set, gets the connection under TLS when its first input starts to wait for a permit, and when that wait ends.
 	ReportWait func(conn net.Conn, isWaiting bool)
@@ -49,6 +58,9 @@ type HandshakeLimiter struct {
 	yield          func(context.Context) error
 	// usedTime sums the time for which permits were held since the last yield.
 	usedTime atomic.Int64
+	// spareEntry lets one spare connection at a time poll waitingCount, the number of new handshakes that wait for a permit.
+	spareEntry   *semaphore.Weighted
+	waitingCount atomic.Int64
 }
 
 // NewHandshakeLimiter returns a limiter for permitCount computations at a time. After each
@@ -56,6 +68,7 @@ type HandshakeLimiter struct {
 func NewHandshakeLimiter(permitCount int, yield func(context.Context) error) *HandshakeLimiter {
 	l := &HandshakeLimiter{
 		permits: semaphore.NewWeighted(int64(permitCount)), entry: semaphore.NewWeighted(1), addressSeed: maphash.MakeSeed(), yield: yield,
+		spareEntry: semaphore.NewWeighted(1),
 	}
 	for index := range l.addressEntries {
 		l.addressEntries[index] = semaphore.NewWeighted(1)
@@ -140,7 +153,7 @@ func (h *limitedHandshake) read(s *socket, buffer []byte) (int, error) {
 // crypto/tls, whose calls would double the stack of each waiting connection.
 func (h *limitedHandshake) enter(s *socket) error {
 	stopClosing := context.AfterFunc(h.ctx, func() { s.Close() })
-	input := make([]byte, recordHeaderSize)
+	input := make([]byte, firstInputBytes)
 	count, err := s.Conn.Read(input)
 	stopClosing()
 	if err != nil {
@@ -151,6 +164,18 @@ func (h *limitedHandshake) enter(s *socket) error {
 		report(s, true)
 		defer report(s, false)
 	}
+	if bytes.Contains(h.firstInput, []byte(spareProtocol)) {
+		endAt := time.Now().Add(maxSpareDelay)
+		if err := h.limiter.spareEntry.Acquire(h.ctx, 1); err != nil {
+			return err
+		}
+		defer h.limiter.spareEntry.Release(1)
+		for h.limiter.waitingCount.Load() > 0 && time.Now().Before(endAt) && h.ctx.Err() == nil {
+			time.Sleep(sparePollInterval)
+		}
+	}
+	h.limiter.waitingCount.Add(1)
+	defer h.limiter.waitingCount.Add(-1)
 	host, _, _ := net.SplitHostPort(s.RemoteAddr().String())
 	if err := h.acquire(h.limiter.addressEntries[maphash.String(h.limiter.addressSeed, host)%addressQueueCount], h.limiter.entry); err != nil {
 		return err

@@ -53,7 +53,7 @@ func newLimiterFixture() *limiterFixture {
 func (f *limiterFixture) startHandshake(ctx context.Context, name string, address net.IP, handshake func(context.Context, *tls.Conn) error) {
 	clientEnd, serverEnd := net.Pipe()
 	oversizedHeader := []byte{22, 3, 3, 255, 255}
-	f.handshakes.Go(func() { _, _ = clientEnd.Write(oversizedHeader) })
+	f.handshakes.Go(func() { _, _ = clientEnd.Write(append(oversizedHeader, name...)) })
 	f.handshakes.Go(func() {
 		err := handshake(ctx, tls.Server(&socket{Conn: namedConn{serverEnd, name, address, f}}, new(tls.Config)))
 		f.mutex.Lock()
@@ -83,6 +83,20 @@ func TestPriorityHandshakeOvertakesThoseThatHaveNotStarted(t *testing.T) {
 		// One handshake has entered the queue for the permit.
 		require.Equal(t, "the index of the priority handshake", slices.Index(f.ended, "peer"), 1)
 	})
+}
+
+func TestSpareHandshakeWaitsForOthersButNotForever(t *testing.T) {
+	for delay, expectedIndex := range map[time.Duration]int{0: 100, maxSpareDelay + sparePollInterval: 50} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newLimiterFixture()
+			f.startBurst(t.Context(), 50)
+			f.startHandshake(t.Context(), spareProtocol, net.IPv4zero, f.Handshake)
+			time.Sleep(delay)
+			f.startBurst(t.Context(), 50)
+			f.runHandshakes()
+			require.Equal(t, "the index of the spare handshake", slices.Index(f.ended, spareProtocol), expectedIndex)
+		})
+	}
 }
 
 func TestBurstFromOneAddressDoesNotDelayAnother(t *testing.T) {

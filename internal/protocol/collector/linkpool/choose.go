@@ -27,12 +27,20 @@ func (g *Group) ChooseRequiredOwners(avoided quorum.Slots) (required quorum.Slot
 	return required
 }
 
-// getLag returns the number of unanswered requests, or the maximum without a connection.
+// isSpare selects the owners beyond a majority. Each client has its own, so all owners can postpone as many handshakes.
+func (g *Group) isSpare(slot int) bool {
+	return (slot+len(g.owners)-g.firstSlot)%len(g.owners) >= g.Layout.Majority()
+}
+
+// getLag returns the number of unanswered requests. It is far higher without a connection, and highest if that would be spare.
 func (g *Group) getLag(slot int) int {
 	if link := g.GetConnectedLink(slot); link != nil {
 		return link.openCount
 	}
-	return math.MaxInt
+	if g.isSpare(slot) {
+		return math.MaxInt
+	}
+	return math.MaxInt - 1
 }
 
 // ChooseCoordinator returns the link to the owner that coordinates the next call, or nil if none is usable.

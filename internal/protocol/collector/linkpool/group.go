@@ -21,8 +21,8 @@ type Group struct {
 
 	pool   *Pool
 	owners []owner
-	// coordinatorSlot is the first choice in coordinated mode.
-	coordinatorSlot int
+	// coordinatorSlot is the first choice in coordinated mode. The majority from firstSlot on is not spare.
+	coordinatorSlot, firstSlot int
 }
 
 type owner struct {
@@ -102,6 +102,7 @@ func (g *Group) openOwnerLink(slot int, link **Link, protocol string, isNeeded b
 		}
 	}
 	*link, o.dialedAt = &Link{Address: address, Node: id, owner: o, openedAt: g.pool.clock.Now()}, g.pool.clock.Now()
+	(*link).IsSpare = protocol == clientwire.VoteProtocol && g.isSpare(slot)
 	g.pool.environment.Open(*link)
 	return *link
 }

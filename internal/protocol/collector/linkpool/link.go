@@ -31,6 +31,8 @@ type Link struct {
 	// Node is the verifier at the other end. It is set in advance for an owner,
 	// and otherwise by HandleConnect.
 	Node topology.NodeID
+	// IsSpare means that the links to other owners make a majority, so this one's handshake may wait.
+	IsSpare bool
 
 	owner         *owner // nil if the link was opened by address, and not for a slot of a group
 	keyGeneration topology.KeyGeneration
