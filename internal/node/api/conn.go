@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -71,6 +72,11 @@ func (c *MeteredConn) admitInput(data []byte) error {
 	}
 	c.isHTTP2.Store(true)
 	totals := c.input.scanFrames(frames)
+	// net/http starts a goroutine for each stream, and would read on for a whole time slice. The event loop
+	// would then wait behind hundreds of them. journal/bugs/flood-of-streams.md has the measurements.
+	if totals.newStreamCount > 0 && c.account.IsContended(time.Now()) {
+		runtime.Gosched()
+	}
 	return errors.Join(c.unserved.add(totals.newStreamCount), c.unread.add(totals.dataBytes))
 }
 

@@ -14,7 +14,7 @@ func IsForgery(validCount, invalidCount int) bool { return invalidCount > validC
 // identities, forgeries get a small rate, and nothing while requests wait for a worker. A client or a forwarder
 // that gets the hold stops sending forgeries. Any other sender runs into debt, and is then not read.
 func (q *Queue[T]) AdmitForgery(now time.Time, e *Entry[T]) Decision {
-	if account := e.sender.account; account.isContended(now) && (q.isClassBehind(now, true) || !q.forgeries.AllowN(now, 1)) {
+	if account := e.sender.account; account.IsContended(now) && (q.isClassBehind(now, true) || !q.forgeries.AllowN(now, 1)) {
 		account.ChargeAlways(now, costHeldForgery)
 		e.Load = clientwire.Load{IsForgeryHeld: true}
 		return HoldForgery

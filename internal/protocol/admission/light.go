@@ -41,8 +41,12 @@ type fairShares struct {
 // isLight is the only definition of a light identity. Its client has no backlog, and it has few requests open or beyond
 // its share. Both limits grow by half of the mean identity's open requests. All other identities are heavy.
 func (f *fairShares) isLight(u *usage) bool {
-	allowance := int(f.open.used.Load() / (2 * max(f.open.holderCount.Load(), 1)))
-	return !u.isBacklogged && u.openCount <= LightBurst+allowance && u.finishRound-f.round <= float64(maxLightExcess+allowance)
+	holderCount, burst := f.open.holderCount.Load(), LightBurst
+	if holderCount > maxBurstingIdentities {
+		burst = 1
+	}
+	allowance := int(f.open.used.Load() / (2 * max(holderCount, 1)))
+	return !u.isBacklogged && u.openCount <= burst+allowance && u.finishRound-f.round <= float64(maxLightExcess+allowance)
 }
 
 func (f *fairShares) countActive() float64 {

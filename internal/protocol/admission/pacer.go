@@ -12,7 +12,7 @@ import (
 type Pacer struct {
 	// fairGap is that of the last answer, or 0 while the pacer is inactive.
 	fairGap time.Duration
-	// isQueued means that the last answer as a light identity has waited.
+	// isQueued means that the last answer has waited: as a light identity, or for far too long.
 	isQueued bool
 	// excessCount is the level of a leaky bucket at countedAt. Each call adds 1, and each fairGap removes 1.
 	excessCount float64
@@ -26,9 +26,6 @@ func (p *Pacer) IsActive() bool { return p.fairGap > 0 }
 func (p *Pacer) RecordCall(now time.Time) {
 	p.excessCount, p.countedAt = min(p.getExcessCount(now)+1, maxCallExcess), now
 }
-
-// RecordHold makes the client heavy. Owners hold light clients only if those alone exceed their capacity.
-func (p *Pacer) RecordHold(now time.Time) { p.excessCount, p.countedAt = maxCallExcess, now }
 
 func (p *Pacer) getExcessCount(now time.Time) float64 {
 	return max(p.excessCount-float64(now.Sub(p.countedAt))/float64(p.getGap()), 0)
@@ -63,7 +60,7 @@ func (p *Pacer) Adjust(load clientwire.Load, openCount int) {
 	switch {
 	case load.FairGap < minFairGap:
 		p.fairGap = 0
-	case p.IsActive() || openCount <= LightBurst && (isCongested || load.IsHeavy):
-		p.fairGap, p.isQueued = min(load.FairGap, maxFairGap), isCongested && !load.IsHeavy
+	case p.IsActive() || (openCount <= LightBurst || load.FairGap >= targetQueueTime) && (isCongested || load.IsHeavy):
+		p.fairGap, p.isQueued = min(load.FairGap, maxFairGap), isCongested && !load.IsHeavy || load.QueueTime >= minHeldQueueTime
 	}
 }

@@ -114,8 +114,8 @@ func (a *Account) RecordActivity(now time.Time) {
 	p.latestAt.Store(p.getOffset(now))
 }
 
-// isContended reports whether another identity was active within contentionPeriod.
-func (a *Account) isContended(now time.Time) bool {
+// IsContended reports whether another identity was active within contentionPeriod.
+func (a *Account) IsContended(now time.Time) bool {
 	otherAt := &a.policy.latestAt
 	if a.policy.latest.Load() == a {
 		otherAt = &a.policy.previousAt

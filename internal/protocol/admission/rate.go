@@ -72,7 +72,7 @@ func (b *tokenBucket) reserve(now time.Time, cost time.Duration) (delay time.Dur
 // wait. It is free while no other identity is active, so that a lone client can use the
 // whole verifier.
 func (a *Account) Charge(now time.Time, cost time.Duration) (delay time.Duration) {
-	if a.isContended(now) {
+	if a.IsContended(now) {
 		return a.ChargeAlways(now, cost)
 	}
 	return max(a.GetResumeTime().Sub(now), 0)
@@ -96,7 +96,7 @@ func (a *Account) ChargeAlways(now time.Time, cost time.Duration) (delay time.Du
 // which gets a quarter of the threads while any identity is active.
 func (p *Policy) ChargeBackground(now time.Time, workTime time.Duration) (pause time.Duration) {
 	account := p.GetAccount(backgroundAccountName)
-	if !account.isContended(now) {
+	if !account.IsContended(now) {
 		return 0
 	}
 	return max(account.ChargeAlways(now, 2*min(workTime, maxBackgroundSlice)), minBackgroundPause)

@@ -25,6 +25,8 @@ const (
 const (
 	// LightBurst is the number of open requests that a light identity may have. A client with that many waiting calls has a backlog.
 	LightBurst = 4
+	// With more identities that have open requests, their bursts would fill the queue, so each may have only one.
+	maxBurstingIdentities = MaxCertificates / (4 * LightBurst)
 	// With twice as many beyond its share, Poisson arrivals at half of that share are almost always light.
 	maxLightExcess = 2 * LightBurst
 	// lightCostFactor is how much more a light client's call costs than one of a batch. It has its own packets, to all owners.

@@ -187,7 +187,6 @@ func (f *Flow) RecordDecline(feedback *admission.Feedback) {
 // isHeld means that overloaded owners have prevented a majority, so even one of them counts. That pauses a paced flow.
 func (f *Flow) RecordAnswer(feedback *admission.Feedback, isHeld bool) {
 	if f.adjustWindow(feedback, isHeld); isHeld && f.IsPaced() {
-		f.pacer.RecordHold(f.controller.clock.Now())
 		f.Pause(outcome.NewHold(certificate.ReasonOverloaded))
 	} else {
 		f.failure, f.pauseCount = outcome.Outcome{}, f.pauseCount/2
