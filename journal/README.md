@@ -103,6 +103,8 @@ Decisions:
 - [A group's restart with 10,000 clients](decisions/group-restart.md)
 - [One overload policy](decisions/isolation.md)
 - [Overload from thousands of clients, and sprays](decisions/overload-control.md)
+- [Credits for heavy clients, and forgeries](decisions/credits.md)
+- [A flood of HTTP/2 streams delayed the event loop](bugs/flood-of-streams.md)
 - [Who owns the Go client's state](decisions/collector-ownership.md)
 - [Lost packets while a site is down](decisions/lost-packets.md)
 - [A client on a congested path](decisions/congested-paths.md)

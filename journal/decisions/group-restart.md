@@ -74,3 +74,18 @@ Not built. Its first verdict would need one handshake instead of four, but P9 th
 
 Signed votes would cost an owner about 0.45 CPUs, against under one that handshakes take, and all handshakes would still follow. Coordinated clients did worse,
 probably because they abandon a coordinator after 500 ms, and so dial more owners, in both protocols. That is open.
+
+## Spare connections wait at the owner
+
+With prechecks, a resumed handshake was 37% of an owner's CPU time at a sixth of the scale, and its key exchange only 6%. The rest is spread over crypto/tls, allocations and system calls,
+so no cheaper resumption within TLS gains much. Serving a client through one owner was again not built: signed votes for the backlog of 18,000 certificates cost more than the three seconds have.
+
+A client now dials all six as before, but marks two as *spare* in its ClientHello. Each client has its own two. An owner starts a spare handshake only while no other waits, or after 5 s.
+Unlike dialing a majority first, this needs no guess of which owners are up, and an idle owner delays nothing.
+
+| 10,000 clients; one run of the first, two of the second | Seconds above 250 ms | p99 in seconds 1, 2 and 3, ms | Peak RSS, MiB |
+|---|---|---|---|
+| 007b3f0, with prechecks | 4 | 2,010; 1,285; 493 | 228 |
+| Spare connections, credits, and a redial within 0.6 s after a refusal | 3, 3 | 1,066; 399; 16 and 1,131; 428; 16 | 224, 226 |
+
+The three changes were not measured apart, and coordinated clients were not measured again.

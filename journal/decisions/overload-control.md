@@ -1,5 +1,7 @@
 # Overload from thousands of clients, and sprays
 
+[Credits](credits.md) have since replaced the pacing below.
+
 ## Problem
 
 At three times its capacity from 2,000 clients, a group kept about a third of its goodput, every other client timed out, and a retry storm brought goodput to zero.

@@ -403,3 +403,11 @@ func TestHeldForgeriesPauseOnlyTheirIdentity(t *testing.T) {
 	isPaused := func(account *Account) bool { return account.GetResumeTime().After(q.now) }
 	require.Equal(t, "whether the forger and the bystander are paused", []bool{isPaused(q.policy.GetAccount("forger")), isPaused(bystander)}, []bool{true, false})
 }
+
+func TestSingleRequestOvertakesTheBurstsOfHundredsOfIdentities(t *testing.T) {
+	q := newTestQueue()
+	for index := range 3 * 1000 {
+		q.admitNewKey(fmt.Sprint("bursting-", index%1000))
+	}
+	q.requireServedWithin(t, q.admitNewKey("light"), 0)
+}

@@ -2,7 +2,7 @@ package admission
 
 import "time"
 
-// journal/decisions/overload-control.md has the gain of each rule.
+// journal/decisions/overload-control.md and credits.md have the gain of each rule.
 
 // The queue (queue.go).
 const (

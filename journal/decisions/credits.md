@@ -1,0 +1,73 @@
+# Credits for heavy clients, and forgeries
+
+This replaces the pacing of [overload-control.md](overload-control.md). All runs are `bench/cmd/overload` on a 32-vCPU AMD EPYC without AVX-512 IFMA, with fsync and TLS.
+
+## Problem
+
+One run of 9ab59b9 each. The generator was not the limit: its send lag had a p99 of 1 to 2 ms.
+
+| Six owners on | Burst: goodput; light p99 | Storm: the same | The burst's goodput by second |
+|---|---|---|---|
+| Two vCPUs | 50%; 4 s | 20%; 2.5 s | 3,254; 4,005; 2,236; 1,192; 390; 1,290; 2,558; 3,981 |
+| Six vCPUs | 83%; 0.25 s | 79%; 0.23 s | 10,660 to 18,093 |
+
+A paced client heard of the load once per batch, about a second after it had chosen its gap. No gain is stable with that delay when the owners' speed
+varies, so the queues swung between empty and hundreds of milliseconds. Light clients were paced too, by a share that was computed from the collapsed rate.
+
+## Options
+
+| Option | Finding |
+|---|---|
+| Each answer reserves the client's next time slot | Not built. The reservation is as old as the gap was, so a 10% error in the rate is still a queue of 200 ms. |
+| A deep queue at the owners, and no pacing | Not built. It keeps the owners busy, but no call with a timeout of 250 ms finishes. |
+| A deadline in each request | Not built. With a short queue, the client can skip the calls that would expire. |
+| **Credits**: a heavy client waits in one owner's queue, and sends a batch when told | Chosen. The feedback takes one round trip, at one more packet each way per batch. |
+
+A credit returns when all its calls have ended. So the credits of all owners bound the group's open calls, whichever owner is slowest.
+A client is light by the rate at which its calls arrive, not by its backlog, so new calls pass an old backlog once a burst ends.
+
+## Steps
+
+One run each. The model is that of `flow/model_test.go`, with 2,000 clients, and costs that vary by 30%.
+
+| Change | Without it | With it |
+|---|---|---|
+| The fair gap is at most 300 ms, unless light clients keep waiting (model, 5,000/s) | Light p99 of 2.5 to 4 s in the first four seconds | 1.1 s, 0.5 s, then 14 ms |
+| The issuer also counts a credit's duration beyond the shortest (two vCPUs; `bench/rejected/credits-by-queue-time.patch`) | Burst 53%, storm 11% | 71%, 93% |
+| A credit that returns after its lease still reports, and no lease ends while the owner is behind (one shared CPU) | The limit doubled at each lease's end, and light p99 stayed near 500 ms | 51 to 106 ms from the third second |
+| A hold no longer makes a client heavy, and each of over 256 identities may have only one request open as a light one | The table's second column | Its third |
+
+**Wrong guesses.** The model showed none of the last three rows. With prechecks a request waits in sockets, for its commit and for a CPU more than for a signature worker,
+so the queue time missed most of the latency. And the first lease of 100 ms was shorter than any credit at a burst's start, so the issuer never learned their duration.
+A hold made a client heavy to end a collapse of the model with 10,000 clients at 5,000/s, where it raised goodput from 1% to 31%. On real nodes it made light clients time out.
+
+## Result
+
+RESULT
+
+## Forgeries
+
+Forgeries for distinct keys came from the clients of the valid load, as they would if someone fed them to the payment services. They filled those clients' windows,
+so valid calls waited behind them until their timeout. No order at the owner helps, because it cannot tell them apart before it has paid for the check.
+
+So the first party that finds a forgery stops the next ones. An owner holds them beyond 200 a second, and says why. For a second, the client or forwarder then checks
+two signatures of each call, and holds the forged ones itself. A sender that goes on is charged 2 ms for each, and is not read. Pausing every such identity was rejected by
+reasoning: it stops its valid payments too. One rate for all identities means that another's rare forgery may get a hold instead of a refusal during a spray.
+
+15,000 forgeries a second beside 2,000 valid certificates, with twelve nodes on four vCPUs. 007b3f0 alternated three times with the build that has credits. The healthy p99 was 4 to 10 ms.
+
+| p99 in ms | Before | After | Its first second | Its worst later second |
+|---|---|---|---|---|
+| By direct votes | 4,002; 4,001; 4,001 | 231, 226, 218 | 281, 282, 274 | 34, 29, 35 |
+| Through every verifier | 4,001; 4,000; 4,000 | 206, 217, 120 | 263, 263, 151 | 7, 7, 8 |
+
+**The goal of twice the healthy p99 is missed**, mostly in the first second: each of the 200 clients sends forgeries until its first hold returns.
+
+A retry now has its own turn at a sprayed key, so a Go client or a gateway gets a verdict there while it sprays. In one noisy run with forgeries at one key that took 68 and 104 ms,
+where it had taken 3.5 s or a timeout. A gRPC or JSON caller at a verifier cannot mark a retry.
+
+## Open
+
+- **A burst's first second.** No client has had an answer, so each sends about four requests, and 2,000 of them overflow the queue. A client could stop when none of its open calls has
+  had any reply. That changes the holds of a partition, and was not built.
+- **Far more clients than calls a second.** The model does not recover from 10,000 clients that each offer 1.5 calls a second to a group of 5,000/s. With 25,000/s it kept 90%.
