@@ -35,7 +35,7 @@ One run each. The model is that of `flow/model_test.go`, with 2,000 clients, and
 | The fair gap is at most 300 ms, unless light clients keep waiting (model, 5,000/s) | Light p99 of 2.5 to 4 s in the first four seconds | 1.1 s, 0.5 s, then 14 ms |
 | The issuer also counts a credit's duration beyond the shortest (two vCPUs; `bench/rejected/credits-by-queue-time.patch`) | Burst 53%, storm 11% | 71%, 93% |
 | A credit that returns after its lease still reports, and no lease ends while the owner is behind (one shared CPU) | The limit doubled at each lease's end, and light p99 stayed near 500 ms | 51 to 106 ms from the third second |
-| A hold no longer makes a client heavy, and each of over 256 identities may have only one request open as a light one | The table's second column | Its third |
+| A hold no longer makes a client heavy, and each of over 256 identities may have only one request open as a light one | Light clients timed out for up to five seconds | 1.0 s, 0.19 s, then 67 to 116 ms (one shared CPU, 1,000 clients) |
 
 **Wrong guesses.** The model showed none of the last three rows. With prechecks a request waits in sockets, for its commit and for a CPU more than for a signature worker,
 so the queue time missed most of the latency. And the first lease of 100 ms was shorter than any credit at a burst's start, so the issuer never learned their duration.
@@ -43,7 +43,18 @@ A hold made a client heavy to end a collapse of the model with 10,000 clients at
 
 ## Result
 
-RESULT
+Six owners on two vCPUs, with prechecks. The first two columns alternated three times. The host withheld 0.4 to 9 s of CPU time per run.
+
+| | Pacing, 007b3f0 | Credits; a hold makes a client heavy |
+|---|---|---|
+| Capacity, thousands a second | 7.9 to 12.6 | 11.8 to 12.4 |
+| Burst: goodput, % | 90, 83, 70 | 73, 87, 110 |
+| Light p99, ms | 583; 908; 1,105 | 4,001; 3,372; 767 |
+| Recovery of the burst's clients, s | 4, 4, 5 | 2, 1, 1 |
+| Storm: goodput, % | 40, 40, 40 | 50, 43, 63 |
+| Light p99, ms | 806; 806; 4,000 | 3,609; 4,001; 4,000 |
+
+The storm's generator lagged by up to 0.1 s there.
 
 ## Forgeries
 
