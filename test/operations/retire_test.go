@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -100,6 +101,7 @@ func TestRetiredGroupIsNoLongerNeeded(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 15)
 	old := mesh.RegisterCommittee("eur")
+	beforeRelease := time.Now().Format(time.RFC3339Nano)
 	signed := meshtest.SignFirst(old, mesh.FindRound(old, 1))
 	informedClients, config := openClientsInBothModes(t, mesh)
 	newClients, _ := openClientsInBothModes(t, mesh)
@@ -116,6 +118,7 @@ func TestRetiredGroupIsNoLongerNeeded(t *testing.T) {
 	pruneEpoch(mesh, old)
 	mesh.RunCommand(exitSuccess, "topology", "retire", "1").RequireText("Retired groups [1]", "node-5", "node-9")
 	waitForGroupExit(t, mesh, 1)
+	meshtest.RequireEqual(t, "rounds since the retired group's release", listAcceptedRounds(t, mesh.Directory, exitReconcile, "--since", beforeRelease), nil)
 
 	for _, verifier := range slices.Concat(informedClients, newClients) {
 		requirePrunedRefusal(t, verifier, signed)
