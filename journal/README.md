@@ -55,6 +55,7 @@ Bugs:
 - [A rolled-back registry group confirmed another group's first start](bugs/rolled-back-registry-confirms-first-start.md)
 - [Groups with some new disks named no command, and could wait for each other](bugs/first-start-hides-the-command.md)
 - [A full disk made a group wait for `resume`](bugs/reopened-store-waits-for-resume.md)
+- [An overtaken report marked a disk only when its group needed it](bugs/overtaken-report-marks-late.md)
 - [A recovery waited forever for a part of a log that a revert had erased](bugs/scan-beyond-a-reverted-log.md)
 - [Witnesses missed the rollback of a group that voted early](bugs/early-voters-sent-no-reports.md)
 - [Old votes cause a false rollback alarm (open)](bugs/old-votes-cause-false-alarm.md)
@@ -103,6 +104,8 @@ Decisions:
 - [A group's restart with 10,000 clients](decisions/group-restart.md)
 - [One overload policy](decisions/isolation.md)
 - [Overload from thousands of clients, and sprays](decisions/overload-control.md)
+- [Credits for heavy clients, and forgeries](decisions/credits.md)
+- [A flood of HTTP/2 streams delayed the event loop](bugs/flood-of-streams.md)
 - [Who owns the Go client's state](decisions/collector-ownership.md)
 - [Lost packets while a site is down](decisions/lost-packets.md)
 - [A client on a congested path](decisions/congested-paths.md)
