@@ -48,3 +48,38 @@ Random rounds still need a copy of each key from enough peers. A filter of the l
 
 ## Measurements
 
+`bench/cmd/largestore` with six nodes and 366 requests a second on one otherwise idle virtual machine: 32 AMD EPYC CPUs without IFMA, and one disk that `dd` writes at 2.0 GB/s, or 0.3 GB/s into untouched memory.
+Records have nine signatures. Rates count from the start of the process, and p99 covers the whole refill. Nothing was measured between machines, or above four million decisions.
+
+| Each run | MB/s | p99, times normal |
+|---|---|---|
+| Before, at 9ab59b91, one million decisions; the load includes the deletion | 175 | 10.4 |
+| The first import, three million decisions with ten signatures; the same deletion | 317, 464, 449 | 7.7, 4.7, 3.3 |
+| With checkpoints that wait for each 256 KiB, four million | 210, 347 | 4.9, 2.8 |
+| That, with the target in memory | 586 | 2.7 |
+| With the writeback beside the copy, as now | 359, 478, 523 | 6.6, 4.4, 4.0 |
+| That, with all six stores in memory | 548, 546, 552 | 2.9, 2.8, 3.4 |
+
+**Both goals are missed: 600 MB/s, and 1.5 times normal.** The node writes 1.07 bytes per stored byte, so this disk would allow 1.9 GB/s. The target's event loop is the bound.
+With the target in memory it was 87% busy: 25% decryption, 32% the socket and copies, and 24% the batches. The index took 64% of another CPU, so a link that is read off the loop would give about 1 GB/s. That was not built.
+The source used 1.7 CPUs. RSS at the end was 280 to 370 MB.
+
+In memory, p99 rose from 1.8 to between 5.1 and 6.1 ms. The generator's own delay rose from 0.6 to between 1.2 and 1.7 ms, so a part is the shared machine.
+A verdict also needs all four undisturbed owners. The two causes were not separated.
+
+| Seconds, each run | 8,000 epochs, four million decisions | 182,000 epochs, one million |
+|---|---|---|
+| An empty disk's first vote | 0.37 to 0.54, in six runs | 2.31, 2.21 |
+| The next vote after a damaged record | 0.38 | 0.40 |
+| A group that restarts during the refill decides a new and an old key | 1.71 | 1.77 |
+
+With 182,000 epochs, about 1.6 s pass before the fences, in which the node replays the registry log. That store also imported at only 240 MB/s. Its flushes have many more epochs
+than real ones, which is the likely cause, but that was not confirmed. On four CPUs that other work saturated, its first vote took 7 and 9 s, for a reason that was not found.
+
+At 520 MB/s, 4.4 billion decisions of 683 bytes take 96 minutes. That assumes that the rate holds with full partitions and large segments, and a network of 5 Gbit/s.
+
+## Evidence
+
+The simulator checks that an imported record never lacks a part of the one that it replaces, and that a node which claims an export has its accepted marks. Two thirds of its schedules import.
+28,000 of them had no safety violation, and one hold in which no import ran. Each of 16 mutants of the import and the outliers is detected.
+No mutant covers the atomicity of a batch with its progress, or the refusals for orphans and for a source with lost records.
