@@ -47,3 +47,27 @@ They test the procedure, not the speed. None had a violation or an unresolved re
 | 30 verifiers, and 4 shards of 15,000 connections each | A shard has about 450 MiB. |
 | 12 verifiers and 400 shards | The merge takes 0.6 s. Half of the shards opened no connection in advance, because their first lookup timed out among the others' handshakes. They now retry. |
 | 600 verifiers | They were not ready after two minutes: starved of CPU, they took it for a pause and recovered again. No load was sent. |
+
+## Two slices
+
+Both had 30 verifiers on six machines of 8 vCPUs in three sites, 20 ms apart with 1% loss, and 15,000 certificates a second from 10,000 clients for five minutes. The processors are AMD EPYC with IFMA, and each machine's packets
+pass a software tunnel. Each run checked 4.9 million requests, and had no violation. The clients of the site that was cut off kept sending.
+
+| | 87731080, 5 load machines of 8 vCPUs | ce31de1c, 7 of 5 vCPUs |
+|---|---|---|
+| CPU time that the host withheld from the verifiers' and the load machines: mean (worst machine) | 9% (12); 8% (12) | 26% (39); 17% (28) |
+| p50 and p99 of the whole run, ms | 25; 172 | 62; 1,008 |
+| p99 of the first 50 s; the spray; the roll | 44; 36; 33 | 1,573; 1,343; 270 |
+| p99 while a site is cut off, from the sixth second; in the 9 s after its return | 74; 1,130 | 524; 319 |
+| p99 while it has no power; in the 20 s after its restart | 73; 107 | 1,589; 1,294 |
+| New certificates that timed out after 10 s, of 4.5 million | 3 | 876 |
+| Conflict to stored evidence: p50, p99, ms | 139; 524 | 343; 1,367 |
+| CPU per certificate, µs: verifiers; their machines; clients with the generator | 800; 1,443; 710 | 870; 1,354; 731 |
+| A verifier's RSS, MiB: mean, highest | 255; 354 | 223; 360 |
+
+**What broke first** was a load machine's tunnel, with its CPUs 40% busy: [congested-paths.md](congested-paths.md). The second slice has that fix and 74% of the packets per load machine, but the
+host withheld so much that its latencies compare with nothing. One load machine lost 58% of its CPU time in the first 50 s, and recovered. The return of the site was shorter, although the machines were slower.
+
+**The second slice's timeouts** came at the restart: 851 within 20 s, 793 of all in one group, and most in three separate seconds, from all shards alike. The restarted machines lost up to 66% of their CPU time, abandoned 215,000 handshakes,
+and needed 35 and 52 s to finish their recovery. The other four owners should have sufficed. But if one of them held a call as overloaded, the call waited for the handshakes instead of being repeated,
+until its timeout. A unit test shows that, and it is fixed. The summaries have no reasons for holds, so that it caused these timeouts is an inference, and no slice has run since.

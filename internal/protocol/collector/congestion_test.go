@@ -2,6 +2,7 @@ package collector
 
 import (
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -74,4 +75,19 @@ func TestEarlyPingsPauseUntilAFirstVoteIsOnTime(t *testing.T) {
 	}
 	runCall(queueDelay)
 	require.Equal(t, "the numbers of pings in a late call and a timely one", []int{runCall(queueDelay), runCall(0)}, []int{0, 2})
+}
+
+func TestCallDoesNotAwaitHandshakesIfARetryNeedsNone(t *testing.T) {
+	h := newThreeSiteHarness(t)
+	for _, link := range h.Connect(0)[4:] {
+		h.HandleClose(link, syscall.EPIPE)
+	}
+	h.advanceTime(2 * time.Second)
+	call := h.startCall(true, time.Minute)
+	requests := h.takeRequests()
+	require.Equal(t, "the number of requests", len(requests), 6)
+	h.endorse(requests[:3], clientwire.LoadNormal)
+	h.abstain(requests[3:4], clientwire.Abstention{Reason: certificate.ReasonOverloaded})
+	h.advanceTime(2 * AttemptTimeout)
+	require.Equal(t, "the call was repeated", call.retryCount > 0, true)
 }

@@ -57,15 +57,21 @@ func (c *Collector) askUnreachedOwners(a *attempt) {
 	}
 }
 
-// awaitsHandshakes reports whether a lacks a majority of votes only because of slow handshakes.
+// awaitsHandshakes reports whether a lacks a majority of votes only because of slow handshakes. It does
+// not if a majority has answered, and only a retry would ask those that gave no vote again.
 func (a *attempt) awaitsHandshakes(pool *linkpool.Pool) bool {
-	owners, majority := a.voted, a.group.Layout.Majority()
-	for slot, link := range &a.awaited {
-		if link != nil && pool.IsDelayedByHandshake(link) {
+	owners, answered, majority := a.voted, a.voted, a.group.Layout.Majority()
+	for slot, link := range a.awaited[:a.group.Layout.Replicas] {
+		requestCount := a.repair.requestCounts[slot]
+		switch {
+		case link != nil && pool.IsDelayedByHandshake(link):
 			owners |= bitset.Only(slot)
+		case link == nil && a.group.GetConnectedLink(slot) != nil && requestCount > 0 &&
+			(!a.disconnected.Has(slot) || requestCount >= clientwire.MaxRequestsPerAttempt):
+			answered |= bitset.Only(slot)
 		}
 	}
-	return a.voted.Count() < majority && owners.Count() >= majority
+	return answered.Count() < majority && owners.Count() >= majority
 }
 
 // awaitsRetransmissions reports whether a lacks a majority of votes only because of a congested path. A retry would discard the votes so far.
