@@ -222,6 +222,7 @@ func (v *Verifier) Flush() {
 		}
 		isPending = v.DeliverLoopback(v.HandleMessages)
 	}
+	v.Auditor.Flush()
 	if v.Err() == nil {
 		v.Commit()
 	} else {

@@ -34,6 +34,8 @@ type forgerList struct {
 	host     *host.Host
 	byClient map[string]*forger
 	count    uint64
+	// unsaved is in the order of addClient's calls, so that a crash leaves no gap in the stored indexes.
+	unsaved []*forger
 }
 
 func loadForgerList(h *host.Host) *forgerList {
@@ -52,6 +54,7 @@ func (l *forgerList) hasClient(client string) bool {
 	return found != nil && l.host.Now.Sub(time.Unix(int64(found.caughtAtUnixSecond), 0)) < ForgerDuration
 }
 
+// addClient does not access the store, because the caller may hold a record that aliases the store's buffer.
 func (l *forgerList) addClient(client string) {
 	added := l.byClient[client]
 	if added == nil {
@@ -60,7 +63,14 @@ func (l *forgerList) addClient(client string) {
 		l.count++
 	}
 	added.caughtAtUnixSecond = uint64(l.host.Now.Unix())
-	l.host.PutUnreported(storage.Key{Space: host.SpaceForgers, Round: added.index}, 0, added)
+	l.unsaved = append(l.unsaved, added)
+}
+
+func (l *forgerList) saveClients() {
+	for _, added := range l.unsaved {
+		l.host.PutUnreported(storage.Key{Space: host.SpaceForgers, Round: added.index}, 0, added)
+	}
+	l.unsaved = nil
 }
 
 func (l *forgerList) countClients() (count int) {

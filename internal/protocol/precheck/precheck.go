@@ -114,6 +114,9 @@ func (a *Auditor) ReportForgery(client string, key certificate.Key) {
 	}
 }
 
+// Flush writes the identities that ReportForgery has added since the last call. No other method writes to the store.
+func (a *Auditor) Flush() { a.forgers.saveClients() }
+
 // Authenticate is stored.Authenticate for the value at key. The statements in verified need no check.
 func (a *Auditor) Authenticate(key storage.Key, stored *record.Stored, verified ...record.StatementSet) *record.Record {
 	return stored.Authenticate(func(set *record.StatementSet) bool {
