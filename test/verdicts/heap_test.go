@@ -15,18 +15,27 @@ import (
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
-// measureLiveHeap returns the bytes of node-0's heap after a collection.
-func measureLiveHeap(t *testing.T, mesh *testMesh) int {
+// fetchHeapProfile makes node-0 collect its garbage, and returns its heap profile as text.
+func fetchHeapProfile(t *testing.T, mesh *testMesh) []byte {
 	t.Helper()
-	response, err := newHTTPClient(t, meshdirectory.GetAdminDirectory(mesh.Directory)).Get("https://" + mesh.endpoints[0] + "/debug/pprof/heap?gc=1&debug=1")
+	client := newHTTPClient(t, meshdirectory.GetAdminDirectory(mesh.Directory))
+	defer client.CloseIdleConnections()
+	response, err := client.Get("https://" + mesh.endpoints[0] + "/debug/pprof/heap?gc=1&debug=1")
 	meshtest.RequireNoError(t, err)
 	defer response.Body.Close()
 	profile, err := io.ReadAll(response.Body)
 	meshtest.RequireNoError(t, err)
-	// NextGC follows from the live heap, whereas HeapAlloc includes the profile's own garbage.
-	goalBytes, err := strconv.Atoi(string(regexp.MustCompile(`# NextGC = (\d+)`).FindSubmatch(profile)[1]))
+	return profile
+}
+
+// measureLiveHeap returns the bytes of node-0's heap after two collections. A sync.Pool keeps its buffers through one.
+func measureLiveHeap(t *testing.T, mesh *testMesh) int {
+	t.Helper()
+	fetchHeapProfile(t, mesh)
+	// The handler reads HeapAlloc directly after the collection, before it builds the profile.
+	liveBytes, err := strconv.Atoi(string(regexp.MustCompile(`# HeapAlloc = (\d+)`).FindSubmatch(fetchHeapProfile(t, mesh))[1]))
 	meshtest.RequireNoError(t, err)
-	return goalBytes / 2
+	return liveBytes
 }
 
 func exchangeFrame(t *testing.T, conn *tls.Conn, payload []byte) {
