@@ -227,7 +227,7 @@ func (m *mesh) commitAddressBook(version uint64) {
 	findProcess := func(n *node) *process { return n.findProcessAt(n.address, int(n.routes&1)) }
 	hasBook := func(n *node) bool {
 		p := findProcess(n)
-		return p != nil && p.verifier.Log.Members.GetAddressBook().Version >= version
+		return p != nil && p.verifier.Err() == nil && p.verifier.Log.Members.GetAddressBook().Version >= version
 	}
 	for _, n := range m.getOwners(topology.RegistryGroup) {
 		if m.countOwners(topology.RegistryGroup, hasBook) >= m.layout.Majority() {
