@@ -54,7 +54,22 @@ Six owners on two vCPUs, with prechecks. The first two columns alternated three 
 | Storm: goodput, % | 40, 40, 40 | 50, 43, 63 |
 | Light p99, ms | 806; 806; 4,000 | 3,609; 4,001; 4,000 |
 
-The storm's generator lagged by up to 0.1 s there.
+Then a hold stopped making a client heavy. Three further alternating runs, with more CPUs for the generators and 0.7 to 8 s withheld:
+
+| | Pacing, 007b3f0 | Credits, cade5d7 |
+|---|---|---|
+| Capacity, thousands a second | 7.5 to 13.0 | 12.6 to 15.1 |
+| Burst: goodput, % | 64, 49, 83 | 61, 57, 67 |
+| Light p99, ms; after the first second | 2,256; 2,035; 1,290 and 1,614; 1,752; 170 | 746, 872, 899 and 79, 128, 115 |
+| Recovery of the burst's clients, s | 4, 5, 4 | 2, 2, 2 |
+| Storm: goodput, % | 21, 24, 45 | 51, 57, 63 |
+| Light p99, ms; after the first second | 413; 1,187; 880 and 217, 535, 134 | 873, 596, 587 and 103, 75, 82 |
+
+**The goal of 85% is missed, and the burst's share is no better than with pacing.** The capacity rose by other changes between the two commits. Goodput is under 25% in the first second,
+and mostly 55 to 90% from the third. The credits probably keep the owners' batches shorter than 16 clients do; that was not isolated. The storm's generator lagged by up to 0.1 s, which is much of its timeout.
+
+Two later changes were not measured. An identity now holds one credit per owner, and an owner has at least two, because one identity could keep all credits of an idle owner with false reports.
+And the share assumes at least 1,000 requests a second, because the simulator showed a lone client paced at the start of its burst.
 
 ## Forgeries
 

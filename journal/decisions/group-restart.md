@@ -89,3 +89,4 @@ Unlike dialing a majority first, this needs no guess of which owners are up, and
 | Spare connections, credits, and a redial within 0.6 s after a refusal | 3, 3 | 1,066; 399; 16 and 1,131; 428; 16 | 224, 226 |
 
 The three changes were not measured apart, and coordinated clients were not measured again.
+One run of cade5d7 with 20,000 signers also took 3 s, with 1,402, 723 and 17 ms. A node had 171 MiB before the crash, and up to 267.

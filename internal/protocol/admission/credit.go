@@ -26,6 +26,8 @@ type Issuer struct {
 	byHolder map[CreditHolder]*creditState
 	// stateCounts has the elements of byHolder per identity.
 	stateCounts map[string]int
+	// holding has the identities in issued, each of which has one credit.
+	holding map[string]bool
 	// These have *creditState, oldest first. The lease of an overdue credit has ended, but its report still counts.
 	waiting, issued, overdue list.List
 	// limit bounds the length of issued.
@@ -53,7 +55,7 @@ type creditState struct {
 func (q *Queue[T]) NewIssuer() *Issuer {
 	return &Issuer{
 		shares: &q.shares, byHolder: make(map[CreditHolder]*creditState), stateCounts: make(map[string]int),
-		limit: initialCreditLimit, meanDuration: minLease,
+		holding: make(map[string]bool), limit: initialCreditLimit, meanDuration: minLease,
 	}
 }
 
@@ -65,7 +67,7 @@ func (i *Issuer) HandleRequest(now time.Time, holder CreditHolder, client string
 	state := i.byHolder[holder]
 	if state != nil && state.list != &i.waiting && request.HasLoad {
 		if state.hasRaisedLimit {
-			i.limit = max(i.limit-1, 1)
+			i.limit = max(i.limit-1, minCreditLimit)
 		}
 		i.meanDuration += (min(now.Sub(state.since), maxCreditDuration) - i.meanDuration) / creditDurationWeight
 		i.slowOwner = request.SlowOwner
@@ -97,7 +99,7 @@ func (i *Issuer) measureDelay(now time.Time, duration time.Duration) time.Durati
 
 func (i *Issuer) adjustLimit(queueTime time.Duration) {
 	if excess := queueTime - targetQueueTime; excess > 0 {
-		i.limit = max(i.limit-maxCreditDecrease*float64(excess)/float64(queueTime), 1)
+		i.limit = max(i.limit-maxCreditDecrease*float64(excess)/float64(queueTime), minCreditLimit)
 	} else if i.waiting.Len() > 0 {
 		i.limit = min(i.limit+creditIncrease, maxCreditLimit)
 	}
@@ -112,6 +114,7 @@ func (i *Issuer) Tick(now time.Time) {
 	for state := getOldest(&i.issued); state != nil && now.Sub(state.since) >= lease; state = getOldest(&i.issued) {
 		// Clients that have left, or that keep their credits, must not leave the owner idle.
 		state.hasRaisedLimit = !isBehind && i.waiting.Len() > 0 && i.limit < maxCreditLimit
+		delete(i.holding, state.client)
 		if state.moveTo(&i.overdue, state.since); state.hasRaisedLimit {
 			i.limit++
 		}
@@ -119,12 +122,15 @@ func (i *Issuer) Tick(now time.Time) {
 	for state := getOldest(&i.overdue); state != nil && now.Sub(state.since) >= maxCreditWait; state = getOldest(&i.overdue) {
 		i.removeState(state)
 	}
-	for state := getOldest(&i.waiting); state != nil; state = getOldest(&i.waiting) {
-		switch {
+	for element := i.waiting.Front(); element != nil; {
+		state := element.Value.(*creditState)
+		switch element = element.Next(); {
 		case now.Sub(state.since) >= maxCreditWait:
 			i.removeState(state)
+		case i.holding[state.client]: // One identity alone neither takes all credits nor causes congestion.
 		case i.issued.Len() < int(i.limit):
 			state.moveTo(&i.issued, now)
+			i.holding[state.client] = true
 			state.holder.SendCredit(clientwire.Credit{
 				CallCount: i.shares.getBatchCount(), Duration: i.meanDuration, SlowOwner: i.slowOwner, NeedsAllOwners: i.NeedsAllOwners,
 			})
@@ -151,6 +157,9 @@ func (s *creditState) moveTo(states *list.List, since time.Time) {
 }
 
 func (i *Issuer) removeState(state *creditState) {
+	if state.list == &i.issued {
+		delete(i.holding, state.client)
+	}
 	state.list.Remove(state.element)
 	delete(i.byHolder, state.holder)
 	decrementCount(i.stateCounts, state.client)

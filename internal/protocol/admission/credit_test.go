@@ -54,7 +54,7 @@ func TestCreditsGoInRoundRobinAndFollowTheQueueTime(t *testing.T) {
 	}
 	require.Equal(t, "the credits without a queue", len(i.granted), initialCreditLimit+200*creditIncrease)
 	i.returnCredits(100, time.Second)
-	require.Equal(t, "the credits with a long queue", len(i.granted), 1)
+	require.Equal(t, "the credits with a long queue", len(i.granted), minCreditLimit)
 	require.Equal(t, "whether the owner reports congestion", i.shares.getFairGap(i.now) > 0, true)
 }
 

@@ -40,6 +40,8 @@ const (
 	congestionPeriod = 500 * time.Millisecond
 	// maxFairGap limits 10,000 identities to 3,300 requests a second. Each of them is thus seen in an activePeriod.
 	maxFairGap, activePeriod = 3 * time.Second, 3 * time.Second
+	// minPeakRate is assumed until a burst has shown the real rate, so that a few identities are not paced.
+	minPeakRate = 1000
 	// The peak rate falls by 40% a second.
 	rateSampleInterval, peakRateDecay = 100 * time.Millisecond, 0.95
 )
@@ -92,6 +94,8 @@ const (
 	// The number of an owner's credits changes by at most one of these for each that is returned.
 	creditIncrease, maxCreditDecrease  = 0.125, 0.5
 	initialCreditLimit, maxCreditLimit = 4, 1024
+	// minCreditLimit leaves a credit to others, whatever one identity reports.
+	minCreditLimit = 2
 	// delayWeight converts the delay of a credit to a queue time.
 	delayWeight = 0.75
 	// maxCreditsPerIdentity allows for several processes, or forwarders, with one identity.
