@@ -68,7 +68,7 @@ Then a hold stopped making a client heavy. Three further alternating runs, with 
 **The goal of 85% is missed, and the burst's share is no better than with pacing.** The capacity rose by other changes between the two commits. Goodput is under 25% in the first second,
 and mostly 55 to 90% from the third. The credits probably keep the owners' batches shorter than 16 clients do; that was not isolated. The storm's generator lagged by up to 0.1 s, which is much of its timeout.
 
-Two later changes were not measured. An identity now holds one credit per owner, and an owner has at least two, because one identity could keep all credits of an idle owner with false reports.
+Three later changes were not measured on real nodes. A client with over 16 open calls keeps its window. An identity now holds one credit per owner, and an owner has at least two, because one identity could keep all credits of an idle owner with false reports.
 And the share assumes at least 1,000 requests a second, because the simulator showed a lone client paced at the start of its burst.
 
 ## Forgeries

@@ -57,10 +57,11 @@ func (p *Pacer) GetCreditTimeout() time.Duration {
 // Adjust applies the load of an answer. openCount includes its request.
 func (p *Pacer) Adjust(load clientwire.Load, openCount int) {
 	isCongested := load.QueueTime > targetQueueTime
+	hasSmallWindow := openCount <= LightBurst || openCount <= MaxBatchCount && load.FairGap >= targetQueueTime
 	switch {
 	case load.FairGap < minFairGap:
 		p.fairGap = 0
-	case p.IsActive() || (openCount <= LightBurst || load.FairGap >= targetQueueTime) && (isCongested || load.IsHeavy):
+	case p.IsActive() || hasSmallWindow && (isCongested || load.IsHeavy):
 		p.fairGap, p.isQueued = min(load.FairGap, maxFairGap), isCongested && !load.IsHeavy || load.QueueTime >= minHeldQueueTime
 	}
 }
