@@ -62,7 +62,9 @@ func (f *fairShares) getFairGap(now time.Time) time.Duration {
 }
 
 // getShareRate returns the calls per second of an equal share.
-func (f *fairShares) getShareRate() float64 { return shareFactor * max(f.peakRate, minPeakRate) / f.countActive() }
+func (f *fairShares) getShareRate() float64 {
+	return shareFactor * max(f.peakRate, minPeakRate) / f.countActive()
+}
 
 // getBatchCount returns clientwire.Credit.CallCount.
 func (f *fairShares) getBatchCount() int {
