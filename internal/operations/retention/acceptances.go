@@ -63,7 +63,7 @@ func (a *Pruner) WriteAcceptances(ctx context.Context, query AcceptanceQuery, ou
 	if hasCompactedEpoch {
 		groups = slices.DeleteFunc(a.ListGroups(), func(group topology.GroupID) bool { return int(group) >= state.GroupCount() })
 		// Only its own owners knew when a retired group had its last release.
-		scans.isPrunedTimeUnknown = len(groups) < int(state.GroupCount())
+		scans.isPrunedTimeUnknown = len(groups) < state.GroupCount()
 		request.EpochRanges = append(request.EpochRanges, &qcmeshv1.EpochRange{FirstId: math.MaxUint32, LastId: math.MaxUint32})
 	}
 	if err := e.exportGroups(ctx, groups, output, scans.scanGroup); err != nil {
