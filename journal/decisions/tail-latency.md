@@ -1,7 +1,7 @@
 # The tail with prechecks, and 60 verifiers on one machine
 
 All runs are on one machine with 32 vCPUs of AMD Zen 3, without IFMA, and with one virtual disk (ext4 without a journal). They have 3 s of warm-up, 4 s of load and 16 clients, unless stated.
-CPU is in µs per certificate. Each figure is one run, and the host withheld up to 12% of the CPU time in some of them.
+CPU is in µs per certificate. Each figure is one run, and the host withheld up to 19% of the CPU time in some of them.
 
 ## The run that did not end
 
@@ -38,6 +38,32 @@ had grown to the same size by the same rule, and a flush waits for a checkpoint,
 
 Each start also draws the journal's size limit and its growth rule, and draws the flush thresholds from a wider range. The generator has a ballast, because in one run
 77% of the slowest requests were sent late, around one of its collections. Neither was measured alone.
+
+### Offloading by utilization
+
+At 25,000/s an owner's loop is busy most of the time, but signatures take under 40% of it, so it offloaded only after 4 ms without a wait. It now also does when its passes
+take over 60% of the time. That buys latency with CPU, and only near a loop's limit. Cells have p99 in ms, CPU, and the share of the CPU time that the host withheld.
+
+| 25,000/s | Round 1 | Round 2 |
+|---|---|---|
+| Before | 14.4; 278; 0.6% | 19.9; 266; 8% |
+| **Offloading from 60%** | 10.4; 361; 1.1% | 14.9; 326; 13% |
+| The same, with no minimum batch and more flushers; not kept | 19.2; 348; 15% | 42.3; 337; 17% |
+
+### 60 and 600 verifiers
+
+**p99 under 50 ms at 40,000/s on 60 verifiers is not shown.** With prechecks the rate is sustained: the verifiers take about 380 µs and the generator 260, so the machine is 80% busy, and p99 follows the host.
+
+| Default mix, 6 s of warm-up | p99 ms; CPU time withheld |
+|---|---|
+| The changes above, but for offloading, which one-thread nodes do not do | 94; 1.6%. 313; 7%. 236; 15% |
+| An earlier build, without the wider draws and the ballast | 442; 7% |
+| That build without `sync_file_range`; the later build without it | 59; 0.1%. 852; 19% |
+
+These runs do not separate the changes from the noise. The only run under 50 ms, at 40, had 5,000 signers, a pinned commit thread, and flushes and checkpoints with pauses.
+Paced flushes had 162, 186 and 799 ms in noisier runs, and were not kept. Index flushes still overlap 97% of the slowest requests, so they are the next thing to try.
+
+600 verifiers at 10,000/s with `--audit` ended within a minute with no violation, at a p99 of 199 ms while they still built their key tables.
 
 ## What an owner's time is now
 

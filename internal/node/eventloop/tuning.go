@@ -6,13 +6,14 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 )
 
-// The loop is behind while it has worked for maxBusyDuration without a wait, or if CPU work
-// took more than maxInlineShare of the last loadInterval. Below these, waking another thread
-// costs more than it saves. journal/decisions/request-path.md has the measurements.
+// The loop is behind while it has worked for maxBusyDuration without a wait, or if CPU work took more than
+// maxInlineShare of the last loadInterval, or its passes more than maxUtilization. Below these, waking another
+// thread costs more than it saves. journal/decisions/request-path.md and tail-latency.md have the measurements.
 const (
 	maxBusyDuration = 4 * time.Millisecond
 	loadInterval    = 50 * time.Millisecond
 	maxInlineShare  = 0.4
+	maxUtilization  = 0.6
 )
 
 // The interval between reads (batching.go).
