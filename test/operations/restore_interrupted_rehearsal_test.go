@@ -99,10 +99,11 @@ func TestAddedNodesOfARehearsalChangeNoAddressBook(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "topology", "activate")
 	mesh.StopNodes(owners...)
 	endRehearsal()
+	// A node rejects `resume` once a running witness of the rehearsal has reached it.
+	mesh.KillNodes(meshtest.ListOwners(1)...)
 	meshtest.RequireNoError(t, mesh.Start(owners...))
 	mesh.RunCommand(exitSuccess, "resume", "--yes")
-	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
-	mesh.KillNodes(meshtest.ListOwners(1)...)
 	mesh.StartNodes(meshtest.ListOwners(1)...) // A start announces their log and address book to the real nodes.
+	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
 	mesh.RunCommand(exitSuccess, "status").RequireText("5 of 5 ready")
 }
