@@ -29,9 +29,9 @@ func (s *server) GetRecord(ctx context.Context, request *qcmeshv1.GetRecordReque
 		return nil, newArgumentError(err)
 	}
 	view, err := callLoop(ctx, s, func(v *protocol.Verifier, done func(*coordinator.RecordView, error)) {
-		read := v.Coordinator.ReadRecord
+		read := v.Coordinator.Reader.ReadRecord
 		if request.ReadOnly {
-			read = v.Coordinator.PeekRecord
+			read = v.Coordinator.Reader.PeekRecord
 		}
 		read(certificate.Key{Committee: request.Committee, Epoch: request.Epoch, Round: request.Round}, done)
 	})

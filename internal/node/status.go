@@ -115,7 +115,7 @@ func describeVerifier(v *protocol.Verifier) *qcmeshv1.GetStatusResponse {
 		MinNextEpochId:       v.Log.Entries.GetMinNextEpochID(),
 		SplitView:            v.Log.GetSplitView() != nil,
 		PendingEvidenceCount: uint32(pendingCount),
-		HasPendingTransfer:   v.Coordinator.HasPendingTransfer(),
+		HasPendingTransfer:   v.Coordinator.Transfers.HasPendingTransfer(),
 		StoredEvidenceCount:  uint32(storedCount),
 		AwaitedGroups:        listAwaitedGroups(v),
 		Observations:         listObservations(v),

@@ -92,7 +92,7 @@ func (c *Coordinator) finishSigning(vote *unsignedVote, isSigned bool) {
 	switch o := vote.operation; {
 	case o.attempt.id != vote.id: // the operation has timed out
 	case !isSigned:
-		c.finish(o, c.buildHold(certificate.ReasonNoMajority))
+		c.hold(o, certificate.ReasonNoMajority)
 	default:
 		const typicalAttestationBytes = 1024
 		o.vote.Attestation = c.coder.Append(make([]byte, 0, typicalAttestationBytes), &vote.attestation)

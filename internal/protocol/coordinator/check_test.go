@@ -23,9 +23,9 @@ func TestQueuedRequestStartsBeforeItsDeadline(t *testing.T) {
 			o := &operation{Request: new(Request), epoch: new(registry.Epoch), deadline: deadline}
 			o.entry.Value = o
 			c.queue.Admit(h.Now, &o.entry, &admission.Request{Client: "client", Key: admission.Key{Round: uint64(c.queue.GetOpenCount())}})
-			c.enqueue(o)
+			c.checker.enqueue(o)
 		}
-		c.startChecks()
+		c.checker.startChecks()
 	}
 	addRequests(minSplitBatchSize, h.Now.Add(RequestTimeout))
 	addRequests(1, h.Now.Add(RequestTimeout))
@@ -34,7 +34,7 @@ func TestQueuedRequestStartsBeforeItsDeadline(t *testing.T) {
 		t.Fatalf("the queue's length is %d behind a batch, expected 2", c.queue.GetLength())
 	}
 	h.Now = deadline.Add(-time.Millisecond)
-	if c.startChecks(); c.queue.GetLength() != 0 {
+	if c.checker.startChecks(); c.queue.GetLength() != 0 {
 		t.Errorf("the queue's length is %d at the deadline, expected 0", c.queue.GetLength())
 	}
 }

@@ -28,7 +28,7 @@ func (c *Coordinator) decide(o *operation) {
 	if valid.Count() < majority || c.log.GetSplitView() != nil {
 		return
 	}
-	c.clearInFlight(o)
+	c.checker.clearInFlight(o)
 	facts := c.getFacts(o)
 	decision := verdict.Evaluate(&facts)
 	if (valid & a.getSupporters(&facts, decision)).Count() < majority {
@@ -36,13 +36,13 @@ func (c *Coordinator) decide(o *operation) {
 		return
 	}
 	// The two waits overlap, because their sum can exceed RequestTimeout.
-	if decision.Verdict == certificate.VerdictRefuse && c.isAwaitingMarkComparison(o) || c.isAwaitingEvidence(o, facts.GetPending()&o.present) {
+	if decision.Verdict == certificate.VerdictRefuse && c.marks.isAwaitingMarkComparison(o) || c.isAwaitingEvidence(o, facts.GetPending()&o.present) {
 		return
 	}
 	if merged := o.statements.Members; decision.Counted&^merged != 0 {
 		panic(fmt.Sprintf("%s: counted members %b, but merged only %b", o.Certificate.Key, decision.Counted, merged))
 	}
-	c.finish(o, c.buildResult(o, &facts, decision))
+	c.finish(o, c.results.buildResult(o, &facts, decision, majority))
 }
 
 // getSupporters returns the owners whose durable state backs decision. For a

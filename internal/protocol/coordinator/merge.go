@@ -35,7 +35,7 @@ func (c *Coordinator) startWithinQuota(o *operation, stored *record.Stored) {
 	if c.applyQuota(o, c.auditor.Authenticate(o.key, stored, o.statements)) {
 		c.startAttempt(o)
 	} else {
-		c.finish(o, c.buildHold(certificate.ReasonOverloaded))
+		c.hold(o, certificate.ReasonOverloaded)
 	}
 }
 
@@ -76,7 +76,7 @@ func (c *Coordinator) handleMergeReply(from host.Peer, m *wire.MergeReply) {
 		return
 	}
 	slot := c.host.Layout.Slot(from.Node)
-	c.replyDeadlines[slot] = time.Time{}
+	c.marks.recordReply(slot)
 	c.answered = c.answered[:0]
 	c.addAnswered(m.ID)
 	for _, id := range m.FurtherIDs {

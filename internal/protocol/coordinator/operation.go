@@ -6,6 +6,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/base/prefetch"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/verdict"
@@ -68,14 +69,25 @@ func (c *Coordinator) getFacts(o *operation) verdict.Facts {
 	}
 }
 
+func (c *Coordinator) dispatchBatch(operations []*operation) {
+	for index, o := range operations {
+		if following := operations[index+1:]; len(following) >= 2 {
+			prefetch.Value(following[1])
+			prefetch.Value(following[0].epoch)
+			prefetch.Value(following[0].Request)
+			prefetch.Slice(following[0].statements.Signatures)
+		}
+		c.dispatchOperation(o)
+	}
+}
+
 // dispatchOperation continues o after its signature checks, as a vote or as a coordination.
 func (c *Coordinator) dispatchOperation(o *operation) {
 	if o.IsPrechecked && o.invalidCount > 0 {
 		c.auditor.ReportForgery(o.Client, o.Certificate.Key)
 	}
 	if o.isForgery() && !o.isRequeued && c.queue.AdmitForgery(c.host.Now, &o.entry) != admission.Serve {
-		c.releaseOperation(o)
-		c.reject(o, admission.HoldForgery)
+		c.shed(o, admission.HoldForgery)
 		return
 	}
 	if o.outsiders == 0 {
@@ -114,16 +126,9 @@ func (c *Coordinator) revisitOperation(o *operation) {
 	case o.isFinished():
 	case c.host.IsDue(o.deadline) || c.host.Err() != nil:
 		o.IsKeySpecific = o.stage == stageEvidence || o.stage == stageSeal || !o.attempt.markDeadline.IsZero()
-		c.finish(o, c.buildHold(certificate.ReasonNoMajority))
+		c.hold(o, certificate.ReasonNoMajority)
 	case o.VoteResponder == nil && !o.isLoading && c.host.IsDue(o.attempt.nextSend):
 		c.sendAttempt(o)
-	}
-}
-
-func (c *Coordinator) clearInFlight(o *operation) {
-	if o.isInFlight {
-		o.isInFlight = false
-		c.inFlightCount--
 	}
 }
 
@@ -132,6 +137,10 @@ func (c *Coordinator) finish(o *operation, result *certificate.Result) {
 	c.releaseOperation(o)
 	o.Responder.Respond(result)
 	c.recycleOperation(o)
+}
+
+func (c *Coordinator) hold(o *operation, reason certificate.Reason) {
+	c.finish(o, c.results.buildHold(reason))
 }
 
 // releaseOperation removes o from the queue and the indexes. It must run
@@ -143,7 +152,7 @@ func (c *Coordinator) releaseOperation(o *operation) {
 }
 
 func (c *Coordinator) removeDispatched(o *operation) {
-	c.clearInFlight(o)
+	c.checker.clearInFlight(o)
 	if o.attempt.id != 0 {
 		delete(c.byRequestID, o.attempt.id)
 		if last := popLast(&c.dispatched); last != o {
@@ -173,7 +182,7 @@ func (c *Coordinator) loadRecordLater(o *operation, resume func(*operation, *rec
 		}
 	})
 	if !isQueued {
-		c.finish(o, c.buildHold(certificate.ReasonOverloaded))
+		c.hold(o, certificate.ReasonOverloaded)
 	}
 }
 
@@ -187,7 +196,7 @@ func (c *Coordinator) awaitRelations(o *operation, resume func(*Coordinator, *op
 	}
 	id := o.attempt.id
 	o.isLoading = true
-	c.clearInFlight(o)
+	c.checker.clearInFlight(o)
 	isQueued := c.replica.ResolveLater(o.epoch, func() {
 		if o.attempt.id == id {
 			o.isLoading = false
@@ -195,7 +204,7 @@ func (c *Coordinator) awaitRelations(o *operation, resume func(*Coordinator, *op
 		}
 	})
 	if !isQueued {
-		c.finish(o, c.buildHold(certificate.ReasonOverloaded))
+		c.hold(o, certificate.ReasonOverloaded)
 	}
 	return true
 }

@@ -9,12 +9,12 @@ import (
 
 // chooseTreatment runs before each signature check of o. Only the first may be skipped, and only for
 // an unsigned vote that waits for nothing but its record.
-func (c *Coordinator) chooseTreatment(o *operation) precheck.Treatment {
+func (k *checker) chooseTreatment(o *operation) precheck.Treatment {
 	isRepair := o.Repair.RegistrySize > 0 || len(o.Repair.Proofs) > 0
 	if !o.IsPrechecked || o.isRequeued || o.IncludeReceipt || isRepair {
 		return precheck.Verify
 	}
-	return c.auditor.ChooseTreatment(o.Client, o.epoch, o.Certificate.Round)
+	return k.auditor.ChooseTreatment(o.Client, o.epoch, o.Certificate.Round)
 }
 
 // mayStoreUnverified reports whether the vote of o is an endorsement that involves no evidence,
@@ -31,5 +31,5 @@ func (c *Coordinator) mayStoreUnverified(o *operation, stored *record.Stored) bo
 func (c *Coordinator) requeueOperation(o *operation) {
 	c.removeDispatched(o)
 	o.attempt, o.stage, o.isRequeued = attempt{}, stageRegistryLog, true
-	c.enqueue(o)
+	c.checker.enqueue(o)
 }

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"time"
+
 	"golang.org/x/time/rate"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -33,20 +35,20 @@ func (c *Coordinator) applyQuota(o *operation, stored *record.Record) (mayContin
 	case len(stored.Sets) > 0 || !c.needsQuota(o):
 		return true
 	case o.epoch.IsSealed(o.Certificate.Round):
-		o.isUnrecorded = !o.entry.GetAccount().ConsumeSealedWrite(c.host.Now) || !c.consumeQuota(o)
+		o.isUnrecorded = !o.entry.GetAccount().ConsumeSealedWrite(c.host.Now) || !c.quota.consumeTokens(o, c.host.Now)
 		return true
 	}
-	return c.consumeQuota(o)
+	return c.quota.consumeTokens(o, c.host.Now)
 }
 
-// consumeQuota takes a token from each signer of o, and reports whether any had one.
-func (c *Coordinator) consumeQuota(o *operation) (isAdmitted bool) {
+// consumeTokens takes a token from each signer of o, and reports whether any had one.
+func (q quota) consumeTokens(o *operation, now time.Time) (isAdmitted bool) {
 	for index := range o.statements.Members.All() {
 		signer := o.epoch.Members[index].PublicKey
-		if c.quota[signer] == nil {
-			c.quota[signer] = admission.NewWriteLimiter()
+		if q[signer] == nil {
+			q[signer] = admission.NewWriteLimiter()
 		}
-		isAdmitted = c.quota[signer].AllowN(c.host.Now, 1) || isAdmitted
+		isAdmitted = q[signer].AllowN(now, 1) || isAdmitted
 	}
 	return isAdmitted
 }

@@ -12,7 +12,9 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/registrylog"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
@@ -52,21 +54,29 @@ type read struct {
 	done     func(*RecordView, error)
 }
 
+// Reader reads records from their owners.
+type Reader struct {
+	host   *host.Host
+	log    *registrylog.Log
+	policy *admission.Policy
+	reads  []*read
+}
+
 // ReadRecord reads key at a majority of its owners. This node need not be one.
 // Owners stamp marks with their own clocks, so different majorities have different
 // earliest marks. The read therefore waits up to allOwnersTimeout for the other owners,
 // and has a majority save the stamps that it returns.
-func (c *Coordinator) ReadRecord(key certificate.Key, done func(*RecordView, error)) {
-	c.startRead(key, false, done)
+func (s *Reader) ReadRecord(key certificate.Key, done func(*RecordView, error)) {
+	s.startRead(key, false, done)
 }
 
 // PeekRecord is ReadRecord without any write. The stamps of its marks may differ from read to read, so they must not be reported.
-func (c *Coordinator) PeekRecord(key certificate.Key, done func(*RecordView, error)) {
-	c.startRead(key, true, done)
+func (s *Reader) PeekRecord(key certificate.Key, done func(*RecordView, error)) {
+	s.startRead(key, true, done)
 }
 
-func (c *Coordinator) startRead(key certificate.Key, isReadOnly bool, done func(*RecordView, error)) {
-	h := c.host
+func (s *Reader) startRead(key certificate.Key, isReadOnly bool, done func(*RecordView, error)) {
+	h := s.host
 	start := func(epoch *registry.Epoch, err error) {
 		switch {
 		case h.Err() != nil:
@@ -75,48 +85,48 @@ func (c *Coordinator) startRead(key certificate.Key, isReadOnly bool, done func(
 			done(nil, err)
 		case epoch == nil:
 			done(nil, fmt.Errorf("%s: %w", key, ErrUnknownCommittee))
-		case len(c.reads) >= maxOpenReads:
+		case len(s.reads) >= maxOpenReads:
 			done(nil, fmt.Errorf("%w: %d reads are already open", host.ErrUnavailable, maxOpenReads))
 		default:
 			recordKey := storage.Key{Space: epoch.ID, Round: key.Round}
 			r := &read{
 				request:    &wire.Read{Dependency: h.DependOn(epoch.Version), ID: h.NewRecordRequestID(recordKey, certificate.Digest{}), Key: recordKey},
-				view:       RecordView{Members: epoch.Members, Group: epoch.Stripes.Locate(key), Unlogged: c.log.Proofs.GetUnlogged(epoch)},
+				view:       RecordView{Members: epoch.Members, Group: epoch.Stripes.Locate(key), Unlogged: s.log.Proofs.GetUnlogged(epoch)},
 				deadline:   h.Now.Add(RequestTimeout),
 				settleAt:   h.Now.Add(allOwnersTimeout),
 				done:       done,
 				isReadOnly: isReadOnly,
 				reporting:  make(map[reportedStamp]quorum.Slots),
 			}
-			c.reads = append(c.reads, r)
-			c.sendRead(r)
+			s.reads = append(s.reads, r)
+			s.sendRead(r)
 		}
 	}
 	if epoch := h.Registry.FindEpoch(key.Committee, key.Epoch); epoch != nil {
 		start(epoch, nil)
 	} else {
-		c.syncEpoch(c.Policy.GetAccount(readerAccountName), key, RequestTimeout, start)
+		syncEpoch(h, s.log, s.policy.GetAccount(readerAccountName), key, RequestTimeout, start)
 	}
 }
 
-func (c *Coordinator) sendRead(r *read) {
-	r.nextSend = c.host.Now.Add(resendInterval)
-	c.host.Broadcast(r.view.Group, r.tally.GetValid(), r.request)
+func (s *Reader) sendRead(r *read) {
+	r.nextSend = s.host.Now.Add(resendInterval)
+	s.host.Broadcast(r.view.Group, r.tally.GetValid(), r.request)
 }
 
-func (c *Coordinator) handleReadReply(from host.Peer, m *wire.ReadReply) {
-	layout := c.host.Layout
-	index := slices.IndexFunc(c.reads, func(r *read) bool { return r.request.ID == m.ID && r.view.Group == layout.Group(from.Node) })
+func (s *Reader) handleReadReply(from host.Peer, m *wire.ReadReply) {
+	layout := s.host.Layout
+	index := slices.IndexFunc(s.reads, func(r *read) bool { return r.request.ID == m.ID && r.view.Group == layout.Group(from.Node) })
 	if index < 0 {
 		return
 	}
-	r := c.reads[index]
+	r := s.reads[index]
 	r.tally.Add(layout.Slot(from.Node), &m.Vector)
 	if len(r.request.Reported) == 0 {
 		r.addRecord(layout.Slot(from.Node), &m.Record)
 	}
-	if c.finishRead(r) {
-		c.reads = slices.Delete(c.reads, index, index+1)
+	if s.finishRead(r) {
+		s.reads = slices.Delete(s.reads, index, index+1)
 	}
 }
 
@@ -129,8 +139,8 @@ func (r *read) addRecord(slot int, replied *record.Record) {
 }
 
 // finishRead answers r if it has enough replies, and reports whether it did.
-func (c *Coordinator) finishRead(r *read) bool {
-	h, isReporting := c.host, len(r.request.Reported) > 0
+func (s *Reader) finishRead(r *read) bool {
+	h, isReporting := s.host, len(r.request.Reported) > 0
 	requiredCount := h.Layout.Replicas
 	if isReporting || h.IsDue(r.settleAt) {
 		requiredCount = h.Layout.Majority()
@@ -139,9 +149,9 @@ func (c *Coordinator) finishRead(r *read) bool {
 		return false
 	}
 	if !isReporting {
-		if r.request.Reported = c.completeView(r); len(r.request.Reported) > 0 {
+		if r.request.Reported = s.completeView(r); len(r.request.Reported) > 0 {
 			r.request.ID, r.tally = h.NewRequestID(), quorum.Tally{}
-			c.sendRead(r)
+			s.sendRead(r)
 			return false
 		}
 	}
@@ -150,9 +160,9 @@ func (c *Coordinator) finishRead(r *read) bool {
 }
 
 // completeView selects the view's marks and their stamps, and returns those whose stamp no majority has saved.
-func (c *Coordinator) completeView(r *read) (unsaved []record.Mark) {
-	valid, majority := r.tally.GetValid(), c.host.Layout.Majority()
-	r.view.HistoryIncomplete = c.host.FindEpoch(r.request.Key).MayLackHistory(r.request.Key.Round)
+func (s *Reader) completeView(r *read) (unsaved []record.Mark) {
+	valid, majority := r.tally.GetValid(), s.host.Layout.Majority()
+	r.view.HistoryIncomplete = s.host.FindEpoch(r.request.Key).MayLackHistory(r.request.Key.Round)
 	if !r.view.HistoryIncomplete { // Otherwise the lack of a mark proves nothing.
 		listed := r.marks.ListPossiblyAccepted(valid, majority)
 		r.view.Marks = slices.DeleteFunc(r.view.Marks, func(mark record.Mark) bool { return !slices.Contains(listed, mark.Digest) })
@@ -169,17 +179,17 @@ func (c *Coordinator) completeView(r *read) (unsaved []record.Mark) {
 	return unsaved
 }
 
-func (c *Coordinator) revisitReads() {
-	c.reads = slices.DeleteFunc(c.reads, func(r *read) bool {
-		if c.finishRead(r) {
+func (s *Reader) revisitReads() {
+	s.reads = slices.DeleteFunc(s.reads, func(r *read) bool {
+		if s.finishRead(r) {
 			return true
 		}
-		if c.host.IsDue(r.deadline) || c.host.Err() != nil {
+		if s.host.IsDue(r.deadline) || s.host.Err() != nil {
 			r.done(nil, fmt.Errorf("%w: no majority of group %d answered", host.ErrUnavailable, r.view.Group))
 			return true
 		}
-		if c.host.IsDue(r.nextSend) {
-			c.sendRead(r)
+		if s.host.IsDue(r.nextSend) {
+			s.sendRead(r)
 		}
 		return false
 	})

@@ -7,37 +7,34 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/verdict"
 )
 
-// buildHold returns a hold in the coordinator's reused result, which is valid until the next one.
-func (c *Coordinator) buildHold(reason certificate.Reason) *certificate.Result {
-	return c.resetResult(reason)
+// resultBuilder reuses one result, so each that it returns is valid until the next.
+type resultBuilder struct{ result certificate.Result }
+
+// buildHold keeps the memory of the result's signers.
+func (b *resultBuilder) buildHold(reason certificate.Reason) *certificate.Result {
+	signers := b.result.Signers[:0]
+	b.result = certificate.NewHold(reason)
+	b.result.Signers = signers
+	return &b.result
 }
 
-// resetResult clears the reused result, but keeps the memory of its signers. The
-// verdict is a hold until the caller sets another.
-func (c *Coordinator) resetResult(reason certificate.Reason) *certificate.Result {
-	signers := c.result.Signers[:0]
-	c.result = certificate.NewHold(reason)
-	c.result.Signers = signers
-	return &c.result
-}
-
-// buildResult returns the answer to a coordinated request, in the reused result.
-func (c *Coordinator) buildResult(o *operation, facts *verdict.Facts, decision verdict.Decision) *certificate.Result {
-	result := c.resetResult(decision.Reason)
+// buildResult returns the answer to a coordinated request.
+func (b *resultBuilder) buildResult(o *operation, facts *verdict.Facts, decision verdict.Decision, majority int) *certificate.Result {
+	result := b.buildHold(decision.Reason)
 	if decision.Verdict != certificate.VerdictHold {
 		result.Verdict, result.RetryAfter = decision.Verdict, 0
 	}
 	result.Weight, result.Threshold = decision.Counted.Count(), o.epoch.Threshold
-	c.fillSigners(o, facts, decision)
+	b.fillSigners(o, facts, decision)
 	if decision.Verdict == certificate.VerdictRefuse {
-		c.reportHistory(o, result)
+		o.reportHistory(result, majority)
 	}
 	return result
 }
 
 // fillSigners fills c.result.Signers with the status of each signature, and returns it.
-func (c *Coordinator) fillSigners(o *operation, facts *verdict.Facts, decision verdict.Decision) *[]certificate.SignerResult {
-	result := &c.result
+func (b *resultBuilder) fillSigners(o *operation, facts *verdict.Facts, decision verdict.Decision) *[]certificate.SignerResult {
+	result := &b.result
 	result.Signers = result.Signers[:0]
 	for index := range o.Certificate.Signatures {
 		var signer certificate.SignerResult
@@ -55,8 +52,8 @@ func (c *Coordinator) fillSigners(o *operation, facts *verdict.Facts, decision v
 }
 
 // reportHistory adds to a refusal the digests that may have been accepted, and so paid.
-func (c *Coordinator) reportHistory(o *operation, result *certificate.Result) {
-	result.PossiblyAcceptedDigests = c.listMarks(o, o.attempt.tally.GetValid())
+func (o *operation) reportHistory(result *certificate.Result, majority int) {
+	result.PossiblyAcceptedDigests = o.listMarks(majority)
 	result.HistoryIncomplete = o.epoch.MayLackHistory(o.Certificate.Round)
 	if result.Reason == certificate.ReasonBelowThreshold && slices.Contains(result.PossiblyAcceptedDigests, o.Certificate.HeadDigest) {
 		result.Reason = certificate.ReasonQuorumLost
@@ -64,7 +61,7 @@ func (c *Coordinator) reportHistory(o *operation, result *certificate.Result) {
 }
 
 // buildSuspensionHold answers a request for an epoch that retention has suspended.
-func (c *Coordinator) buildSuspensionHold(request *Request) *certificate.Result {
+func (b *resultBuilder) buildSuspensionHold(request *Request) *certificate.Result {
 	request.IsKeySpecific = true
-	return c.buildHold(certificate.ReasonNoMajority)
+	return b.buildHold(certificate.ReasonNoMajority)
 }

@@ -23,7 +23,7 @@ func (o *operation) needsSealConfirmation(decision verdict.Decision) bool {
 // advanceSealConfirmation votes again once a majority has answered the merge, and resends it until then.
 func (c *Coordinator) advanceSealConfirmation(o *operation) {
 	switch {
-	case o.attempt.tally.GetValid().Count() >= c.host.Layout.Majority() && !c.isAwaitingMarkComparison(o):
+	case o.attempt.tally.GetValid().Count() >= c.host.Layout.Majority() && !c.marks.isAwaitingMarkComparison(o):
 		delete(c.byRequestID, o.attempt.id) // a later reply must not change the queued vote
 		o.isSealConfirmed = true
 		c.loadAndVote(o)

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
-	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
 // findOutsiders returns the signatures of keys that are no members of the epoch: those of registered
@@ -46,23 +45,4 @@ func (o *operation) selectSignatures(positions clientwire.Positions) []certifica
 		}
 	}
 	return []certificate.Certificate{selected}
-}
-
-// addUnrecorded adds the statements of client's request that its record may omit.
-func (c *Coordinator) addUnrecorded(client string, verified, unverified []certificate.Certificate) {
-	if len(verified)+len(unverified) == 0 || !c.replica.IsVoting() {
-		return
-	}
-	unixMilli := uint64(c.replica.GetGroupTime().UnixMilli())
-	for _, signed := range verified {
-		c.addRequested(&wire.SavedCertificate{Certificate: signed, UnixMilli: unixMilli})
-	}
-	for _, signed := range unverified {
-		c.addRequested(&wire.SavedCertificate{Certificate: signed, UnixMilli: unixMilli, IsUnverified: true, Client: client})
-	}
-}
-
-func (c *Coordinator) addRequested(saved *wire.SavedCertificate) {
-	c.replica.GetStatements().AddRequested(saved)
-	c.queueIfMoved(saved.Key) // The key may have moved while its request was open.
 }

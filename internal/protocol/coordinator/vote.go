@@ -79,7 +79,7 @@ func (c *Coordinator) advanceVote(o *operation) {
 	h := c.host
 	switch {
 	case o.stage == stageRegistryLog && h.Registry.Size() < o.Repair.RegistrySize && !h.IsDue(o.logDeadline):
-		c.clearInFlight(o)
+		c.checker.clearInFlight(o)
 		if h.IsDue(c.nextAnnounce) {
 			c.nextAnnounce = h.Now.Add(minAnnounceInterval)
 			c.log.AnnounceToGroup()
@@ -97,13 +97,13 @@ func (c *Coordinator) loadAndVote(o *operation) {
 		return
 	}
 	id := o.attempt.id
-	c.clearInFlight(o)
+	c.checker.clearInFlight(o)
 	if !c.replica.AwaitKeyCopy(o.key, func() {
 		if o.attempt.id == id {
 			c.readAndVote(o)
 		}
 	}) {
-		c.finish(o, c.buildHold(certificate.ReasonOverloaded))
+		c.hold(o, certificate.ReasonOverloaded)
 	}
 }
 
@@ -121,13 +121,13 @@ func (c *Coordinator) readAndVote(o *operation) {
 func (c *Coordinator) castVote(o *operation, stored *record.Stored) {
 	switch {
 	case !c.replica.IsServingKey(o.key):
-		c.finish(o, c.buildHold(certificate.ReasonNoMajority))
+		c.hold(o, certificate.ReasonNoMajority)
 		return
 	case c.host.Registry.IsSuspended(o.epoch, o.Certificate.Round):
-		c.finish(o, c.buildSuspensionHold(o.Request))
+		c.finish(o, c.results.buildSuspensionHold(o.Request))
 		return
 	case c.host.IsBacklogged():
-		c.finish(o, c.buildHold(certificate.ReasonOverloaded))
+		c.hold(o, certificate.ReasonOverloaded)
 		return
 	}
 	merged := c.mergeOwnRecord(o, stored)
@@ -135,7 +135,7 @@ func (c *Coordinator) castVote(o *operation, stored *record.Stored) {
 		return
 	}
 	o.conflicts.Join(&record.Record{Sets: merged.Conflicts})
-	c.addUnrecorded(o.Client, o.listUnrecorded(), o.selectSignatures(o.unknownKeys))
+	c.Transfers.addUnrecorded(o.Client, o.listUnrecorded(), o.selectSignatures(o.unknownKeys))
 
 	facts := c.getFacts(o)
 	decision := verdict.Evaluate(&facts)
@@ -148,18 +148,18 @@ func (c *Coordinator) castVote(o *operation, stored *record.Stored) {
 	o.pending = facts.GetPending() & o.present
 	if c.isAwaitingEvidence(o, o.pending) {
 		o.stage = stageEvidence
-		c.clearInFlight(o)
+		c.checker.clearInFlight(o)
 		return
 	}
 	if o.needsSealConfirmation(decision) || c.needsMajorityConfirmation(o, &facts, decision) {
 		o.stage = stageSeal
-		c.clearInFlight(o)
+		c.checker.clearInFlight(o)
 		c.startAttempt(o)
 		return
 	}
 	marks := merged.Marks
 	if o.isSealConfirmed {
-		marks = c.listMarks(o, o.attempt.tally.GetValid())
+		marks = o.listMarks(c.host.Layout.Majority())
 	}
 	c.buildVote(o, &facts, decision, marks)
 	o.stage = stageSync
@@ -183,7 +183,7 @@ func (c *Coordinator) mergeOwnRecord(o *operation, stored *record.Stored) *wire.
 	o.treatment = precheck.Verify // also for a later castVote
 	authentic := c.auditor.Authenticate(o.key, stored, o.statements)
 	if !c.applyQuota(o, authentic) {
-		c.finish(o, c.buildHold(certificate.ReasonOverloaded))
+		c.hold(o, certificate.ReasonOverloaded)
 		return nil
 	}
 	isNewKey := stored.IsEmpty()
@@ -210,7 +210,7 @@ func (c *Coordinator) listProofs(o *operation, members bitset.Set) []certificate
 }
 
 func (c *Coordinator) buildVote(o *operation, facts *verdict.Facts, decision verdict.Decision, marks []certificate.Digest) {
-	h, signers := c.host, c.fillSigners(o, facts, decision)
+	h, signers := c.host, c.results.fillSigners(o, facts, decision)
 	o.vote = clientwire.Vote{
 		Verdict: decision.Verdict, Reason: decision.Reason, Threshold: o.epoch.Threshold,
 		Vector: *h.Vector, Checkpoint: clientwire.Checkpoint(h.Registry.Checkpoint()),
@@ -242,7 +242,7 @@ func (c *Coordinator) sendDurableVotes() {
 		switch o := c.unsyncedVotes[count].operation; {
 		case o.attempt.id != c.unsyncedVotes[count].id:
 		case h.Err() != nil || h.IsStopping():
-			c.finish(o, c.buildHold(certificate.ReasonNoMajority))
+			c.hold(o, certificate.ReasonNoMajority)
 		default:
 			c.queue.RecordReason(h.Now, &o.entry, o.vote.Reason)
 			c.releaseOperation(o)

@@ -121,7 +121,7 @@ func (p *process) readRecord(key certificate.Key) {
 	checker := p.mesh.checker
 	start := checker.getPromises(key)
 	p.runEvent(func() {
-		p.verifier.Coordinator.ReadRecord(key, func(view *coordinator.RecordView, err error) {
+		p.verifier.Coordinator.Reader.ReadRecord(key, func(view *coordinator.RecordView, err error) {
 			checker.observeLog(p)
 			checker.checkRead(key, start, view, err)
 		})

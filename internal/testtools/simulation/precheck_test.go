@@ -174,7 +174,7 @@ func TestForgedRecordIsNeitherListedNorRead(t *testing.T) {
 				s.storeUnverifiedAt(forgeSubmission(certificateY), s.nodes...)
 				p, isRead := s.nodes[0].getProcess(), false
 				p.runEvent(func() {
-					p.verifier.Coordinator.ReadRecord(scenarioKey, func(view *coordinator.RecordView, err error) {
+					p.verifier.Coordinator.Reader.ReadRecord(scenarioKey, func(view *coordinator.RecordView, err error) {
 						isRead = err == nil && len(view.Marks)+len(view.Sets) == 0
 					})
 				})

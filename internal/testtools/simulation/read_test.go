@@ -14,7 +14,7 @@ import (
 func (s *scenario) readMarks(owner *node) (marks []record.Mark) {
 	p := owner.getProcess()
 	p.runEvent(func() {
-		p.verifier.Coordinator.ReadRecord(scenarioKey, func(view *coordinator.RecordView, err error) {
+		p.verifier.Coordinator.Reader.ReadRecord(scenarioKey, func(view *coordinator.RecordView, err error) {
 			if err == nil {
 				marks = view.Marks
 			}
@@ -70,7 +70,7 @@ func TestReadCountsNoOwnerThatLacksTheMark(t *testing.T) {
 		s.isolateNodes(s.nodes[:2]...)
 		p := s.nodes[2].getProcess()
 		p.runEvent(func() {
-			p.verifier.Coordinator.ReadRecord(scenarioKey, func(_ *coordinator.RecordView, err error) {
+			p.verifier.Coordinator.Reader.ReadRecord(scenarioKey, func(_ *coordinator.RecordView, err error) {
 				if err == nil {
 					reportViolation("reads", "a read returned a stamp that only one owner can have saved")
 				}
@@ -110,7 +110,7 @@ func TestPeekAsksNoOwnerToWrite(t *testing.T) {
 		})
 		markCount, p := 0, s.nodes[0].getProcess()
 		p.runEvent(func() {
-			p.verifier.Coordinator.PeekRecord(scenarioKey, func(view *coordinator.RecordView, err error) {
+			p.verifier.Coordinator.Reader.PeekRecord(scenarioKey, func(view *coordinator.RecordView, err error) {
 				if err == nil {
 					markCount = len(view.Marks)
 				}

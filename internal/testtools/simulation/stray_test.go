@@ -321,7 +321,7 @@ func (s *scenario) readLostRecord(p *process) error {
 	key, result := scenarioKey, errors.New("the read did not finish")
 	key.Epoch++
 	p.runEvent(func() {
-		p.verifier.Coordinator.ReadRecord(key, func(_ *coordinator.RecordView, err error) { result = err })
+		p.verifier.Coordinator.Reader.ReadRecord(key, func(_ *coordinator.RecordView, err error) { result = err })
 	})
 	s.runFor(2 * longWait)
 	return result

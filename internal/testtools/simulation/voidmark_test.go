@@ -83,7 +83,7 @@ func TestCoordinatorOmitsItsOwnMinorityMark(t *testing.T) {
 		s.runFor(longWait)
 		p := s.nodes[1].getProcess()
 		p.runEvent(func() {
-			p.verifier.Coordinator.ReadRecord(late.key, func(view *coordinator.RecordView, err error) {
+			p.verifier.Coordinator.Reader.ReadRecord(late.key, func(view *coordinator.RecordView, err error) {
 				if err != nil || len(view.Marks) > 0 {
 					reportViolation("reads", "a read returned %+v and %v, expected no mark", view, err)
 				}
