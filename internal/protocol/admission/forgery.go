@@ -11,10 +11,10 @@ import (
 func IsForgery(validCount, invalidCount int) bool { return invalidCount > validCount }
 
 // AdmitForgery returns Serve or HoldForgery for e, which its signature checks have shown to be a forgery. Beside other
-// identities, forgeries get a small rate, and nothing while requests wait for a worker. A client or a forwarder
-// that gets the hold stops sending forgeries. Any other sender runs into debt, and is then not read.
+// identities, forgeries get a small rate. A busy owner keeps that rate, or a rare forgery would get no verdict while the load lasts.
+// A client or a forwarder that gets the hold stops sending forgeries. Any other sender runs into debt, and is then not read.
 func (q *Queue[T]) AdmitForgery(now time.Time, e *Entry[T]) Decision {
-	if account := e.sender.account; account.IsContended(now) && (q.isClassBehind(now, true) || !q.forgeries.AllowN(now, 1)) {
+	if account := e.sender.account; account.IsContended(now) && !q.forgeries.AllowN(now, 1) {
 		account.ChargeAlways(now, costHeldForgery)
 		e.Load = clientwire.Load{IsForgeryHeld: true}
 		return HoldForgery

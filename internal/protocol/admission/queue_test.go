@@ -390,14 +390,27 @@ func TestForgeriesShareOneRateBesideOtherIdentities(t *testing.T) {
 	}
 }
 
+// Near its capacity an owner is busy for as long as the load lasts, so a hold would be repeated until the call's deadline.
+func TestBusyOwnerServesRareForgeries(t *testing.T) {
+	q := newTestQueue()
+	for range 100 {
+		q.policy.GetAccount("bystander").RecordActivity(q.now)
+		q.waitForWorkers(2 * maxOptionalQueueTime)
+		require.Equal(t, "the decision", q.AdmitForgery(q.now, q.admitNewKey("service")), Serve)
+	}
+}
+
 func TestHeldForgeriesPauseOnlyTheirIdentity(t *testing.T) {
 	q := newTestQueue()
 	bystander := q.policy.GetAccount("bystander")
 	bystander.RecordActivity(q.now)
 	q.waitForWorkers(maxOptionalQueueTime)
+	for range forgeryBurst {
+		require.Equal(t, "the decision within the burst", q.AdmitForgery(q.now, q.admitNewKey("forger")), Serve)
+	}
 	for range 100 {
 		e := q.admitNewKey("forger")
-		require.Equal(t, "the decision of a busy owner", q.AdmitForgery(q.now, e), HoldForgery)
+		require.Equal(t, "the decision beyond the burst", q.AdmitForgery(q.now, e), HoldForgery)
 		require.Equal(t, "IsForgeryHeld", e.Load.IsForgeryHeld, true)
 	}
 	isPaused := func(account *Account) bool { return account.GetResumeTime().After(q.now) }
