@@ -96,6 +96,9 @@ func NewServer(handler http.Handler, onClosed func(net.Conn)) *http.Server {
 	return server
 }
 
+// EnableHTTP2 makes a server from NewServer also serve HTTP/2, on connections without TLS or after it.
+func EnableHTTP2(server *http.Server) { server.Protocols.SetUnencryptedHTTP2(true) }
+
 type connKey struct{}
 
 // GetConn returns the connection of a request to a server from NewServer, or nil for any other ctx.

@@ -31,6 +31,8 @@ type MeteredConn struct {
 	isHTTP2       atomic.Bool
 	preface       prefaceScanner
 	input, output frameScanner
+	tagger        streamTagger
+	windows       streamWindows // guarded by writeMutex
 	// unserved counts the streams that have reached no handler. net/http answers invalid headers
 	// itself, on a goroutine that waits until the client reads the error.
 	unserved backlog
@@ -50,6 +52,13 @@ func NewMeteredConn(conn net.Conn, account *admission.Account, costPerByte time.
 }
 
 func (c *MeteredConn) Read(buffer []byte) (int, error) {
+	if c.isHTTP2.Load() {
+		return c.tagger.readTagged(readerFunc(c.readMetered), buffer)
+	}
+	return c.readMetered(c.preface.limitBuffer(buffer))
+}
+
+func (c *MeteredConn) readMetered(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	if count > 0 {
 		sleep(c.closed, c.account.Charge(time.Now(), costPerRead+time.Duration(count)*c.costPerByte))
@@ -96,6 +105,9 @@ func reportRequests(next http.Handler) http.Handler {
 		conn := getMeteredConn(GetConn(r.Context()))
 		if r.ProtoMajor == 2 {
 			conn.unserved.remove(1)
+			if streamID := takeStreamID(r.Header); isStreamProcedure(r.URL.Path) {
+				defer conn.manageWindow(streamID, r)()
+			}
 		} else {
 			defer conn.headerLines.exemptBody()()
 		}
@@ -114,12 +126,16 @@ func (c *MeteredConn) Write(data []byte) (int, error) {
 	c.account.Charge(time.Now(), time.Duration(len(data))*admission.CostCopiedByte)
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	if c.isHTTP2.Load() {
-		creditBytes := c.output.scanFrames(data).windowBytes
-		c.unread.remove(creditBytes - c.ungrantedBytes)
-		c.ungrantedBytes = max(c.ungrantedBytes-creditBytes, 0)
+	if !c.isHTTP2.Load() {
+		return c.Conn.Write(data)
 	}
-	return c.Conn.Write(data)
+	creditBytes := c.output.scanFrames(data).windowBytes
+	c.unread.remove(creditBytes - c.ungrantedBytes)
+	c.ungrantedBytes = max(c.ungrantedBytes-creditBytes, 0)
+	if err := c.windows.writeFrames(c.Conn, data); err != nil {
+		return 0, err
+	}
+	return len(data), nil
 }
 
 // CloseWrite lets net/http end a response cleanly while the client is still sending.
