@@ -177,9 +177,11 @@ linters:
             - github.com/wilhaven/qcmesh/internal/node/config
             - github.com/wilhaven/qcmesh/internal/operations
             - github.com/wilhaven/qcmesh/internal/protocol/host$
+            - github.com/wilhaven/qcmesh/internal/protocol/precheck$
             - github.com/wilhaven/qcmesh/internal/protocol/wire
             - github.com/wilhaven/qcmesh/internal/rpc
             - github.com/wilhaven/qcmesh/internal/signature$
+            - github.com/wilhaven/qcmesh/internal/signature/batch$
             - github.com/wilhaven/qcmesh/internal/storage
             - github.com/wilhaven/qcmesh/proto/
             - github.com/wilhaven/qcmesh/receipt

@@ -28,8 +28,10 @@ type markScan struct {
 	end   wire.Cursor
 	now   time.Time
 	markSelector
-	authenticator *scanAuthenticator
-	job           pacing.Pacer
+	// unverifiedSelector is nil unless the caller checks the unverified records. Otherwise authenticator does.
+	unverifiedSelector markSelector
+	authenticator      *scanAuthenticator
+	job                pacing.Pacer
 	// These are the memory of readRecordsOfPeriod.
 	values  []byte
 	scanned []scannedRecord
@@ -58,6 +60,9 @@ func (s *server) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksReque
 		return nil, err
 	}
 	scan.job = *s.loop.GetPacing().StartJob()
+	if selector, isRange := scan.markSelector.(rangeSelector); isRange && request.IncludeUnverified {
+		scan.unverifiedSelector = unverifiedSelector{selector}
+	}
 	scan.authenticator = s.newScanAuthenticator(ctx, &scan.job)
 	page, err := scan.readSteps(ctx, start)
 	if err == nil && page.NextPageToken == "" && request.IncludePrunedTime {
@@ -81,12 +86,12 @@ func (m *markScan) readSteps(ctx context.Context, start markCursor) (*qcmeshv1.S
 			return nil, err
 		}
 		page.Marks, page.EpochMarks = append(page.Marks, step.Marks...), append(page.EpochMarks, step.EpochMarks...)
-		page.EpochSummaries = append(page.EpochSummaries, step.EpochSummaries...)
+		page.EpochSummaries, page.UnverifiedMarks = append(page.EpochSummaries, step.EpochSummaries...), append(page.UnverifiedMarks, step.UnverifiedMarks...)
 		page.NextPageToken, page.ResumeToken = step.NextPageToken, step.ResumeToken
 		m.job.PauseIfDue()
 		// A step that makes no progress has reached m.end, which only the next page renews.
 		if step.NextPageToken == "" || step.NextPageToken == formatMarkPageToken(start) ||
-			len(page.Marks)+len(page.EpochMarks)+len(page.EpochSummaries) >= maxPageMarks || time.Now().After(deadline) || ctx.Err() != nil {
+			len(page.Marks)+len(page.EpochMarks)+len(page.UnverifiedMarks)+len(page.EpochSummaries) >= maxPageMarks || time.Now().After(deadline) || ctx.Err() != nil {
 			return page, ctx.Err()
 		}
 		if start, err = parseMarkPageToken(step.NextPageToken); err != nil {
@@ -206,22 +211,23 @@ func (m *markScan) readMarks(summaries []storage.Summary) (*qcmeshv1.ScanMarksRe
 		}
 	}
 	page := new(qcmeshv1.ScanMarksResponse)
-	addRecord := func(key storage.Key, stored *record.Record) {
-		stored.Marks = slices.DeleteFunc(stored.Marks, func(mark record.Mark) bool {
-			return slices.ContainsFunc(voidMarks[key], func(void record.Mark) bool { return void.Digest == mark.Digest })
-		})
-		m.addRecord(page, key, stored)
-	}
 	unverifiedCount := 0
 	for index := range scanned {
-		if next := &scanned[index]; next.stored.IsUnverified {
+		next := &scanned[index]
+		next.stored.Record.Marks = slices.DeleteFunc(next.stored.Record.Marks, func(mark record.Mark) bool {
+			return slices.ContainsFunc(voidMarks[next.key], func(void record.Mark) bool { return void.Digest == mark.Digest })
+		})
+		switch {
+		case !next.stored.IsUnverified:
+			m.addRecord(page, next.key, &next.stored.Record)
+		case m.unverifiedSelector != nil:
+			m.unverifiedSelector.addRecord(page, next.key, &next.stored.Record)
+		default:
 			*next, scanned[unverifiedCount] = scanned[unverifiedCount], *next
 			unverifiedCount++
-		} else {
-			addRecord(next.key, &next.stored.Record)
 		}
 	}
-	return page, m.authenticator.visitAuthentic(scanned[:unverifiedCount], addRecord)
+	return page, m.authenticator.visitAuthentic(scanned[:unverifiedCount], func(key storage.Key, stored *record.Record) { m.addRecord(page, key, stored) })
 }
 
 // readRecordsOfPeriod returns those records of summaries that have a mark in the selector's period. They are valid until the next call.

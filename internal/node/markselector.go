@@ -81,6 +81,10 @@ func (s rangeSelector) getPeriod() storage.Period {
 }
 
 func (s rangeSelector) addRecord(page *qcmeshv1.ScanMarksResponse, key storage.Key, stored *record.Record) {
+	page.EpochMarks = s.appendMarks(page.EpochMarks, key, stored, s.request.IncludeSignatures)
+}
+
+func (s rangeSelector) appendMarks(marks []*qcmeshv1.EpochMark, key storage.Key, stored *record.Record, includesSignatures bool) []*qcmeshv1.EpochMark {
 	for _, mark := range stored.Marks {
 		if int64(mark.UnixMilli) < s.request.MinUnixTimeMs || s.request.EndUnixTimeMs != 0 && int64(mark.UnixMilli) >= s.request.EndUnixTimeMs {
 			continue
@@ -89,12 +93,20 @@ func (s rangeSelector) addRecord(page *qcmeshv1.ScanMarksResponse, key storage.K
 			EpochId: key.Space, Round: key.Round, HeadDigest: mark.Digest[:], MemberBits: uint32(mark.Members), UnixTimeMs: int64(mark.UnixMilli), Client: mark.Client,
 		}
 		for _, set := range stored.Sets {
-			if s.request.IncludeSignatures && set.Digest == mark.Digest {
+			if includesSignatures && set.Digest == mark.Digest {
 				selected.SignerBits, selected.Signatures = uint32(set.Members), bytes.Clone(set.Signatures)
 			}
 		}
-		page.EpochMarks = append(page.EpochMarks, selected)
+		marks = append(marks, selected)
 	}
+	return marks
+}
+
+// unverifiedSelector is a rangeSelector for unverified records, whose signatures the caller checks.
+type unverifiedSelector struct{ rangeSelector }
+
+func (s unverifiedSelector) addRecord(page *qcmeshv1.ScanMarksResponse, key storage.Key, stored *record.Record) {
+	page.UnverifiedMarks = s.appendMarks(page.UnverifiedMarks, key, stored, true)
 }
 
 // summarySelector reduces the records of each selected epoch to one summary per response.

@@ -3,5 +3,5 @@
 // imports it.
 //
 // These packages may import each other, the public packages and the layers up to rpc. Of node
-// they may import only config, and of protocol only wire, and host for a store's identity.
+// they may import only config, and of protocol only wire, host for a store's identity, and precheck for unverified marks.
 package operations

@@ -84,7 +84,7 @@ type exposureScan struct {
 	names  map[meshclient.EpochName]uint32
 
 	mutex        sync.Mutex
-	marks        map[markID]*qcmeshv1.EpochMark
+	marks        MarkSet
 	lastProgress time.Time
 }
 
@@ -110,19 +110,23 @@ func (a *Reporter) FetchExposure(ctx context.Context, query ExposureQuery) (*Exp
 		}
 	}
 	exposure := newExposure(state, isSelected, lateRelatives)
-	scan := &exposureScan{reportProgress: a.ReportProgress, marks: map[markID]*qcmeshv1.EpochMark{}, lastProgress: time.Now()}
+	scan := &exposureScan{reportProgress: a.ReportProgress, lastProgress: time.Now()}
+	scan.marks.Checker = a.NewMarkChecker(func(id uint32) *registry.Epoch { return scan.epochs[id].Epoch })
 	scan.selectEpochs(state, isSelected, lateRelatives)
 	exposure.IncompleteGroups = a.scanExposedGroups(ctx, state, scan)
 	if err := a.AssessCompleteness(ctx, state, ListScope{Names: scan.names, CouldSelectLostEpochs: len(isSelected) > 0}, &exposure.Completeness); err != nil {
 		return nil, err
 	}
-	exposure.Releases = scan.listReleases(view, query.QuorumLostOnly)
+	if exposure.Releases, err = scan.listReleases(view, query.QuorumLostOnly); err != nil {
+		return nil, err
+	}
 	return exposure, ctx.Err()
 }
 
 // scanExposedGroups returns the groups in which no majority answered.
 func (a *Reporter) scanExposedGroups(ctx context.Context, state *registry.State, scan *exposureScan) []topology.GroupID {
 	request, groups := BuildRangeScan(state, func(id uint32) bool { return scan.epochs[id].Epoch != nil })
+	request.IncludeUnverified = true
 	request.MinLogSize = 0 // An owner with a shorter log still has every mark that it wrote.
 	isComplete := make([]bool, state.GroupCount())
 	var scans sync.WaitGroup
@@ -201,27 +205,27 @@ func (s *exposureScan) selectEpochs(state *registry.State, isSelected map[certif
 	}
 }
 
-func (s *exposureScan) addMarks(_ int, page *qcmeshv1.ScanMarksResponse) {
+func (s *exposureScan) addMarks(slot int, page *qcmeshv1.ScanMarksResponse) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, mark := range page.EpochMarks {
-		if s.epochs[mark.EpochId].selectExposing(bitset.Set(mark.MemberBits)) != 0 {
-			joinMark(s.marks, mark)
-		}
+	isUnexposed := func(mark *qcmeshv1.EpochMark) bool {
+		return s.epochs[mark.EpochId].selectExposing(bitset.Set(mark.MemberBits)) == 0
 	}
+	page.EpochMarks, page.UnverifiedMarks = slices.DeleteFunc(page.EpochMarks, isUnexposed), slices.DeleteFunc(page.UnverifiedMarks, isUnexposed)
+	s.marks.AddPage(slot, page)
 	if time.Since(s.lastProgress) >= meshclient.ProgressInterval {
 		s.lastProgress = time.Now()
-		s.reportProgress("Scanning: %d releases so far.", len(s.marks))
+		s.reportProgress("Scanning: about %d releases so far.", len(s.marks.buffered.verified)+len(s.marks.buffered.unverified))
 	}
 }
 
-func (s *exposureScan) listReleases(view *admin.RegistryView, isQuorumLostOnly bool) []*Release {
+func (s *exposureScan) listReleases(view *admin.RegistryView, isQuorumLostOnly bool) ([]*Release, error) {
 	releases := []*Release{}
-	for _, mark := range s.marks {
+	err := s.marks.VisitJoined(func(mark *qcmeshv1.EpochMark) error {
 		epoch, members := s.epochs[mark.EpochId], bitset.Set(mark.MemberBits)
 		weight := view.Resolve(epoch.Epoch).SelectIndependent(members &^ view.SelectExcluded(epoch.Epoch) &^ epoch.selected).Count()
 		if isQuorumLostOnly && weight >= epoch.Threshold {
-			continue
+			return nil
 		}
 		release := &Release{
 			EpochName: meshclient.GetEpochName(epoch.Epoch), Round: mark.Round, HeadDigest: base64.StdEncoding.EncodeToString(mark.HeadDigest),
@@ -231,9 +235,10 @@ func (s *exposureScan) listReleases(view *admin.RegistryView, isQuorumLostOnly b
 			release.Signers = append(release.Signers, epoch.Members[index].ID)
 		}
 		releases = append(releases, release)
-	}
+		return nil
+	})
 	slices.SortFunc(releases, func(a, b *Release) int {
 		return cmp.Or(a.Compare(b.EpochName), cmp.Compare(a.Round, b.Round), cmp.Compare(a.HeadDigest, b.HeadDigest))
 	})
-	return releases
+	return releases, err
 }

@@ -2,6 +2,7 @@ package reports
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"errors"
@@ -13,6 +14,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -26,34 +28,80 @@ const (
 	partitionBufferSize  = 32 << 10
 )
 
-// MarkSet joins the marks that several owners have for one digest. They need not fit in memory: beyond
-// maxBufferedMarkCount, it partitions them by key into temporary files, and joins one file at a time.
+// MarkSet joins the marks that several owners have for one digest, and omits the forged ones. They need not fit in
+// memory: beyond maxBufferedMarkCount, it partitions them by key into temporary files, and joins one file at a time.
 type MarkSet struct {
-	Directory  string
+	// Directory is empty if all marks stay in memory.
+	Directory string
+	// Checker checks each distinct unverified mark once.
+	Checker    *MarkChecker
 	buffered   joinedMarks
 	partitions [markPartitionCount]*markPartition
 	hasFiles   bool
-	// err is the first failure of add.
+	// err is the first failure of AddPage.
 	err error
 }
 
-// joinedMarks has one mark per digest, with the earliest time and client, and all members and signatures.
-type joinedMarks map[markID]*qcmeshv1.EpochMark
+// joinedMarks has the earliest time and client, and all members and signatures, for each digest.
+// An unverified mark is joined only with those that have the same signature bytes.
+type joinedMarks struct {
+	verified   map[markID]*qcmeshv1.EpochMark
+	unverified map[markID][]*qcmeshv1.EpochMark
+}
 
-func (j joinedMarks) add(mark *qcmeshv1.EpochMark) error {
-	if expected := bitset.Set(mark.SignerBits).Count() * ed25519.SignatureSize; len(mark.Signatures) != expected {
-		return fmt.Errorf("the mark of round %d has %d bytes of signatures, expected %d", mark.Round, len(mark.Signatures), expected)
+func newJoinedMarks() joinedMarks {
+	return joinedMarks{map[markID]*qcmeshv1.EpochMark{}, map[markID][]*qcmeshv1.EpochMark{}}
+}
+
+func (j joinedMarks) addPage(page *qcmeshv1.ScanMarksResponse) error {
+	for _, mark := range slices.Concat(page.EpochMarks, page.UnverifiedMarks) {
+		if expected := bitset.Set(mark.SignerBits).Count() * ed25519.SignatureSize; len(mark.Signatures) != expected || len(mark.HeadDigest) != len(certificate.Digest{}) {
+			return fmt.Errorf("the mark of round %d has %d bytes of signatures and a digest of %d, expected %d and %d",
+				mark.Round, len(mark.Signatures), len(mark.HeadDigest), expected, len(certificate.Digest{}))
+		}
 	}
-	joinSignatures(mark, j[getMarkID(mark)])
-	joinMark(j, mark)
+	for _, mark := range page.EpochMarks {
+		j.addVerified(mark)
+	}
+	for _, mark := range page.UnverifiedMarks {
+		if mark.SignerBits == 0 {
+			return fmt.Errorf("the unverified mark of round %d has no signature, expected at least one", mark.Round)
+		}
+		j.addUnverified(mark)
+	}
 	return nil
 }
 
-func (j joinedMarks) visitInOrder(visit func(*qcmeshv1.EpochMark) error) error {
-	for _, id := range slices.SortedFunc(maps.Keys(j), func(a, b markID) int {
-		return cmp.Or(cmp.Compare(a.epochID, b.epochID), cmp.Compare(a.round, b.round), cmp.Compare(a.digest, b.digest))
+func (j joinedMarks) addVerified(mark *qcmeshv1.EpochMark) {
+	id := getMarkID(mark)
+	if known := j.verified[id]; known != nil {
+		joinSignatures(known, mark)
+		joinMark(known, mark)
+	} else {
+		j.verified[id] = mark
+	}
+}
+
+func (j joinedMarks) addUnverified(mark *qcmeshv1.EpochMark) {
+	id := getMarkID(mark)
+	variants := j.unverified[id]
+	for _, known := range variants {
+		if known.SignerBits == mark.SignerBits && bytes.Equal(known.Signatures, mark.Signatures) {
+			joinMark(known, mark)
+			return
+		}
+	}
+	j.unverified[id] = append(variants, mark)
+}
+
+func (j joinedMarks) visitAuthenticInOrder(checker *MarkChecker, visit func(*qcmeshv1.EpochMark) error) error {
+	for _, mark := range checker.selectAuthentic(slices.Concat(slices.Collect(maps.Values(j.unverified))...), j.verified) {
+		j.addVerified(mark)
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(j.verified), func(a, b markID) int {
+		return cmp.Or(cmp.Compare(a.epochID, b.epochID), cmp.Compare(a.round, b.round), bytes.Compare(a.digest[:], b.digest[:]))
 	}) {
-		if err := visit(j[id]); err != nil {
+		if err := visit(j.verified[id]); err != nil {
 			return err
 		}
 	}
@@ -68,42 +116,40 @@ type markPartition struct {
 type markID struct {
 	epochID uint32
 	round   uint64
-	digest  string
+	digest  certificate.Digest
 }
 
+// AddPage keeps and changes the marks of page. VisitJoined returns its errors.
 func (s *MarkSet) AddPage(_ int, page *qcmeshv1.ScanMarksResponse) {
-	for _, mark := range page.EpochMarks {
-		s.add(mark)
-	}
-}
-
-func (s *MarkSet) add(mark *qcmeshv1.EpochMark) {
-	if s.buffered == nil {
-		s.buffered = joinedMarks{}
+	if s.buffered.verified == nil {
+		s.buffered = newJoinedMarks()
 	}
 	if s.err == nil {
-		s.err = s.buffered.add(mark)
+		s.err = s.buffered.addPage(page)
 	}
-	if len(s.buffered) >= maxBufferedMarkCount {
+	if s.Directory != "" && len(s.buffered.verified)+len(s.buffered.unverified) >= maxBufferedMarkCount {
 		s.writeBuffered()
 	}
 }
 
 func (s *MarkSet) writeBuffered() {
-	for _, mark := range s.buffered {
-		s.writeMark(mark)
+	for id, mark := range s.buffered.verified {
+		s.writeMarks(id, &qcmeshv1.ScanMarksResponse{EpochMarks: []*qcmeshv1.EpochMark{mark}})
 	}
-	s.buffered, s.hasFiles = nil, true
+	for id, variants := range s.buffered.unverified {
+		s.writeMarks(id, &qcmeshv1.ScanMarksResponse{UnverifiedMarks: variants})
+	}
+	s.buffered, s.hasFiles = joinedMarks{}, true
 }
 
-func (s *MarkSet) writeMark(mark *qcmeshv1.EpochMark) {
+func (s *MarkSet) writeMarks(id markID, page *qcmeshv1.ScanMarksResponse) {
 	// Fibonacci hashing also spreads rounds that are multiples of the partition count.
-	index := (mark.Round + uint64(mark.EpochId)<<32) * 0x9e3779b97f4a7c15 >> 32 % markPartitionCount
+	index := (id.round + uint64(id.epochID)<<32) * 0x9e3779b97f4a7c15 >> 32 % markPartitionCount
 	if s.err == nil && s.partitions[index] == nil {
 		s.partitions[index], s.err = createMarkPartition(s.Directory)
 	}
 	if s.err == nil {
-		_, s.err = protodelim.MarshalTo(s.partitions[index].writer, mark)
+		_, s.err = protodelim.MarshalTo(s.partitions[index].writer, page)
 	}
 }
 
@@ -116,10 +162,10 @@ func createMarkPartition(directory string) (*markPartition, error) {
 	return &markPartition{file, bufio.NewWriterSize(file, partitionBufferSize)}, os.Remove(file.Name())
 }
 
-// VisitJoined calls visit once per digest, with the earliest time and client, and all members and signatures.
+// VisitJoined calls visit once per digest that has an authentic mark, with the earliest time and client, and all members and signatures.
 func (s *MarkSet) VisitJoined(visit func(*qcmeshv1.EpochMark) error) error {
 	if s.err == nil && !s.hasFiles {
-		return s.buffered.visitInOrder(visit)
+		return s.buffered.visitAuthenticInOrder(s.Checker, visit)
 	}
 	if s.writeBuffered(); s.err != nil {
 		return s.err
@@ -130,7 +176,7 @@ func (s *MarkSet) VisitJoined(visit func(*qcmeshv1.EpochMark) error) error {
 		}
 		joined, err := partition.readJoined()
 		if err == nil {
-			err = joined.visitInOrder(visit)
+			err = joined.visitAuthenticInOrder(s.Checker, visit)
 		}
 		if err != nil {
 			return err
@@ -140,52 +186,49 @@ func (s *MarkSet) VisitJoined(visit func(*qcmeshv1.EpochMark) error) error {
 }
 
 func (p *markPartition) readJoined() (joinedMarks, error) {
+	joined := newJoinedMarks()
 	if err := p.writer.Flush(); err != nil {
-		return nil, err
+		return joined, err
 	}
 	if _, err := p.file.Seek(0, io.SeekStart); err != nil {
-		return nil, err
+		return joined, err
 	}
-	joined := joinedMarks{}
 	for reader := bufio.NewReaderSize(p.file, partitionBufferSize); ; {
-		mark := new(qcmeshv1.EpochMark)
-		if err := protodelim.UnmarshalFrom(reader, mark); errors.Is(err, io.EOF) {
+		page := new(qcmeshv1.ScanMarksResponse)
+		if err := protodelim.UnmarshalFrom(reader, page); errors.Is(err, io.EOF) {
 			return joined, nil
 		} else if err != nil {
-			return nil, err
+			return joined, err
 		}
-		if err := joined.add(mark); err != nil {
-			return nil, err
+		if err := joined.addPage(page); err != nil {
+			return joined, err
 		}
 	}
 }
 
 func getMarkID(mark *qcmeshv1.EpochMark) markID {
-	return markID{mark.EpochId, mark.Round, string(mark.HeadDigest)}
+	return markID{mark.EpochId, mark.Round, certificate.Digest(mark.HeadDigest)}
 }
 
-// GetStatements returns the signatures of mark, which may be nil, without their digest.
+// GetStatements returns the signatures of mark, which may be nil.
 func GetStatements(mark *qcmeshv1.EpochMark) *record.StatementSet {
-	return &record.StatementSet{Members: bitset.Set(mark.GetSignerBits()), Signatures: mark.GetSignatures()}
+	set := &record.StatementSet{Members: bitset.Set(mark.GetSignerBits()), Signatures: mark.GetSignatures()}
+	copy(set.Digest[:], mark.GetHeadDigest())
+	return set
 }
 
-// joinSignatures adds those of other, which may be nil, to mark.
+// joinSignatures adds those of other to mark.
 func joinSignatures(mark, other *qcmeshv1.EpochMark) {
 	joined := record.Record{Sets: []record.StatementSet{*GetStatements(mark)}}
 	joined.JoinSet(GetStatements(other))
 	mark.SignerBits, mark.Signatures = uint32(joined.Sets[0].Members), joined.Sets[0].Signatures
 }
 
-// joinMark stores mark in joined, with the earliest time and client, and all members.
-func joinMark(joined map[markID]*qcmeshv1.EpochMark, mark *qcmeshv1.EpochMark) {
-	id := getMarkID(mark)
-	if known := joined[id]; known != nil {
-		mark.MemberBits |= known.MemberBits
-		if known.UnixTimeMs <= mark.UnixTimeMs {
-			mark.UnixTimeMs, mark.Client = known.UnixTimeMs, known.Client
-		}
+// joinMark gives mark the members of other and, if they are earlier, its time and client.
+func joinMark(mark, other *qcmeshv1.EpochMark) {
+	if mark.MemberBits |= other.MemberBits; other.UnixTimeMs < mark.UnixTimeMs {
+		mark.UnixTimeMs, mark.Client = other.UnixTimeMs, other.Client
 	}
-	joined[id] = mark
 }
 
 func (s *MarkSet) Close() {

@@ -112,7 +112,6 @@ func (a *Pruner) exportAcceptances(ctx context.Context, state *registry.State, d
 	epochs = slices.DeleteFunc(epochs, func(epoch SupersededEpoch) bool { return e.epochs[epoch.id] == nil })
 	var groups []topology.GroupID
 	e.request, groups = buildEpochScan(state, epochs)
-	e.request.IncludeSignatures = true
 	before := e.listLosses(state)
 	err = exportFormat.Write(e.result.Path, func(file io.Writer) error {
 		if err := e.exportGroups(ctx, groups, file, a.ScanGroupWithRetries); err != nil {
@@ -165,12 +164,14 @@ func (e *exporter) listLosses(state *registry.State) map[uint32]recordLoss {
 func (e *exporter) exportGroups(ctx context.Context, groups []topology.GroupID, file io.Writer, scanGroup func(context.Context, reports.GroupScan) (quorum.Slots, error)) error {
 	buffered := bufio.NewWriter(file)
 	e.encoder = json.NewEncoder(buffered)
+	e.request.IncludeSignatures, e.request.IncludeUnverified = true, true
+	checker := e.admin.NewMarkChecker(func(id uint32) *registry.Epoch { return e.epochs[id] })
 	exports, ctx := errgroup.WithContext(ctx)
 	exports.SetLimit(maxExportingGroups)
 	joinSlots := make(chan struct{}, maxJoiningGroups)
 	for _, group := range groups {
 		exports.Go(func() error {
-			marks := reports.MarkSet{Directory: e.directory}
+			marks := reports.MarkSet{Directory: e.directory, Checker: checker}
 			defer marks.Close()
 			if _, err := scanGroup(ctx, reports.GroupScan{Group: group, Request: e.request, Visit: marks.AddPage}); err != nil {
 				return err

@@ -1063,6 +1063,8 @@ type ScanMarksRequest struct {
 	EndUnixTimeMs int64 `protobuf:"varint,8,opt,name=end_unix_time_ms,json=endUnixTimeMs,proto3" json:"end_unix_time_ms,omitempty"`
 	// Adds pruned_unix_time_ms to the last page.
 	IncludePrunedTime bool `protobuf:"varint,9,opt,name=include_pruned_time,json=includePrunedTime,proto3" json:"include_pruned_time,omitempty"`
+	// Adds unverified_marks. The node then checks no signature for epoch_marks.
+	IncludeUnverified bool `protobuf:"varint,10,opt,name=include_unverified,json=includeUnverified,proto3" json:"include_unverified,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1156,6 +1158,13 @@ func (x *ScanMarksRequest) GetEndUnixTimeMs() int64 {
 func (x *ScanMarksRequest) GetIncludePrunedTime() bool {
 	if x != nil {
 		return x.IncludePrunedTime
+	}
+	return false
+}
+
+func (x *ScanMarksRequest) GetIncludeUnverified() bool {
+	if x != nil {
+		return x.IncludeUnverified
 	}
 	return false
 }
@@ -1471,8 +1480,11 @@ type ScanMarksResponse struct {
 	ResumeToken string `protobuf:"bytes,7,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
 	// No mark that the node has lost to a prune, in any epoch, is later than this.
 	PrunedUnixTimeMs int64 `protobuf:"varint,8,opt,name=pruned_unix_time_ms,json=prunedUnixTimeMs,proto3" json:"pruned_unix_time_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The marks of records that only a client has checked, always with their signatures.
+	// One with an invalid signature is a forgery, and stands for no mark.
+	UnverifiedMarks []*EpochMark `protobuf:"bytes,9,rep,name=unverified_marks,json=unverifiedMarks,proto3" json:"unverified_marks,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ScanMarksResponse) Reset() {
@@ -1559,6 +1571,13 @@ func (x *ScanMarksResponse) GetPrunedUnixTimeMs() int64 {
 		return x.PrunedUnixTimeMs
 	}
 	return 0
+}
+
+func (x *ScanMarksResponse) GetUnverifiedMarks() []*EpochMark {
+	if x != nil {
+		return x.UnverifiedMarks
+	}
+	return nil
 }
 
 type ListUntrustedCallersRequest struct {
@@ -1721,7 +1740,7 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\x0eResumeResponse\"<\n" +
 	"\x11ApproveLogRequest\x12'\n" +
 	"\x0fsigned_approval\x18\x01 \x01(\fR\x0esignedApproval\"\x14\n" +
-	"\x12ApproveLogResponse\"\xfb\x02\n" +
+	"\x12ApproveLogResponse\"\xaa\x03\n" +
 	"\x10ScanMarksRequest\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x1d\n" +
@@ -1734,7 +1753,9 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\tsummarize\x18\x06 \x01(\bR\tsummarize\x12-\n" +
 	"\x12include_signatures\x18\a \x01(\bR\x11includeSignatures\x12'\n" +
 	"\x10end_unix_time_ms\x18\b \x01(\x03R\rendUnixTimeMs\x12.\n" +
-	"\x13include_pruned_time\x18\t \x01(\bR\x11includePrunedTime\"@\n" +
+	"\x13include_pruned_time\x18\t \x01(\bR\x11includePrunedTime\x12-\n" +
+	"\x12include_unverified\x18\n" +
+	" \x01(\bR\x11includeUnverified\"@\n" +
 	"\n" +
 	"EpochRange\x12\x19\n" +
 	"\bfirst_id\x18\x01 \x01(\rR\afirstId\x12\x17\n" +
@@ -1763,7 +1784,7 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\tcommittee\x18\x01 \x01(\tR\tcommittee\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\x04R\x05round\x12#\n" +
-	"\x04mark\x18\x04 \x01(\v2\x0f.qcmesh.v1.MarkR\x04mark\"\xeb\x02\n" +
+	"\x04mark\x18\x04 \x01(\v2\x0f.qcmesh.v1.MarkR\x04mark\"\xac\x03\n" +
 	"\x11ScanMarksResponse\x12(\n" +
 	"\x05marks\x18\x01 \x03(\v2\x12.qcmesh.v1.KeyMarkR\x05marks\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x125\n" +
@@ -1774,7 +1795,8 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"unixTimeMs\x12\x17\n" +
 	"\anode_id\x18\x06 \x01(\tR\x06nodeId\x12!\n" +
 	"\fresume_token\x18\a \x01(\tR\vresumeToken\x12-\n" +
-	"\x13pruned_unix_time_ms\x18\b \x01(\x03R\x10prunedUnixTimeMs\"F\n" +
+	"\x13pruned_unix_time_ms\x18\b \x01(\x03R\x10prunedUnixTimeMs\x12?\n" +
+	"\x10unverified_marks\x18\t \x03(\v2\x14.qcmesh.v1.EpochMarkR\x0funverifiedMarks\"F\n" +
 	"\x1bListUntrustedCallersRequest\x12'\n" +
 	"\x0fca_certificates\x18\x01 \x03(\fR\x0ecaCertificates\"4\n" +
 	"\x1cListUntrustedCallersResponse\x12\x14\n" +
@@ -1852,35 +1874,36 @@ var file_qcmesh_v1_admin_proto_depIdxs = []int32{
 	25, // 7: qcmesh.v1.ScanMarksResponse.marks:type_name -> qcmesh.v1.KeyMark
 	23, // 8: qcmesh.v1.ScanMarksResponse.epoch_marks:type_name -> qcmesh.v1.EpochMark
 	24, // 9: qcmesh.v1.ScanMarksResponse.epoch_summaries:type_name -> qcmesh.v1.EpochSummary
-	0,  // 10: qcmesh.v1.AdminService.ApplyUpdate:input_type -> qcmesh.v1.ApplyUpdateRequest
-	2,  // 11: qcmesh.v1.AdminService.ListReceivedUpdates:input_type -> qcmesh.v1.ListReceivedUpdatesRequest
-	5,  // 12: qcmesh.v1.AdminService.ImportEvidence:input_type -> qcmesh.v1.ImportEvidenceRequest
-	7,  // 13: qcmesh.v1.AdminService.ReadRegistryLog:input_type -> qcmesh.v1.ReadRegistryLogRequest
-	9,  // 14: qcmesh.v1.AdminService.ReadRegistrySnapshot:input_type -> qcmesh.v1.ReadRegistrySnapshotRequest
-	11, // 15: qcmesh.v1.AdminService.InstallAddressBook:input_type -> qcmesh.v1.InstallAddressBookRequest
-	13, // 16: qcmesh.v1.AdminService.GetAddressBook:input_type -> qcmesh.v1.GetAddressBookRequest
-	15, // 17: qcmesh.v1.AdminService.BeginRestore:input_type -> qcmesh.v1.BeginRestoreRequest
-	17, // 18: qcmesh.v1.AdminService.Resume:input_type -> qcmesh.v1.ResumeRequest
-	19, // 19: qcmesh.v1.AdminService.ApproveLog:input_type -> qcmesh.v1.ApproveLogRequest
-	21, // 20: qcmesh.v1.AdminService.ScanMarks:input_type -> qcmesh.v1.ScanMarksRequest
-	27, // 21: qcmesh.v1.AdminService.ListUntrustedCallers:input_type -> qcmesh.v1.ListUntrustedCallersRequest
-	1,  // 22: qcmesh.v1.AdminService.ApplyUpdate:output_type -> qcmesh.v1.ApplyUpdateResponse
-	3,  // 23: qcmesh.v1.AdminService.ListReceivedUpdates:output_type -> qcmesh.v1.ListReceivedUpdatesResponse
-	6,  // 24: qcmesh.v1.AdminService.ImportEvidence:output_type -> qcmesh.v1.ImportEvidenceResponse
-	8,  // 25: qcmesh.v1.AdminService.ReadRegistryLog:output_type -> qcmesh.v1.ReadRegistryLogResponse
-	10, // 26: qcmesh.v1.AdminService.ReadRegistrySnapshot:output_type -> qcmesh.v1.ReadRegistrySnapshotResponse
-	12, // 27: qcmesh.v1.AdminService.InstallAddressBook:output_type -> qcmesh.v1.InstallAddressBookResponse
-	14, // 28: qcmesh.v1.AdminService.GetAddressBook:output_type -> qcmesh.v1.GetAddressBookResponse
-	16, // 29: qcmesh.v1.AdminService.BeginRestore:output_type -> qcmesh.v1.BeginRestoreResponse
-	18, // 30: qcmesh.v1.AdminService.Resume:output_type -> qcmesh.v1.ResumeResponse
-	20, // 31: qcmesh.v1.AdminService.ApproveLog:output_type -> qcmesh.v1.ApproveLogResponse
-	26, // 32: qcmesh.v1.AdminService.ScanMarks:output_type -> qcmesh.v1.ScanMarksResponse
-	28, // 33: qcmesh.v1.AdminService.ListUntrustedCallers:output_type -> qcmesh.v1.ListUntrustedCallersResponse
-	22, // [22:34] is the sub-list for method output_type
-	10, // [10:22] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	23, // 10: qcmesh.v1.ScanMarksResponse.unverified_marks:type_name -> qcmesh.v1.EpochMark
+	0,  // 11: qcmesh.v1.AdminService.ApplyUpdate:input_type -> qcmesh.v1.ApplyUpdateRequest
+	2,  // 12: qcmesh.v1.AdminService.ListReceivedUpdates:input_type -> qcmesh.v1.ListReceivedUpdatesRequest
+	5,  // 13: qcmesh.v1.AdminService.ImportEvidence:input_type -> qcmesh.v1.ImportEvidenceRequest
+	7,  // 14: qcmesh.v1.AdminService.ReadRegistryLog:input_type -> qcmesh.v1.ReadRegistryLogRequest
+	9,  // 15: qcmesh.v1.AdminService.ReadRegistrySnapshot:input_type -> qcmesh.v1.ReadRegistrySnapshotRequest
+	11, // 16: qcmesh.v1.AdminService.InstallAddressBook:input_type -> qcmesh.v1.InstallAddressBookRequest
+	13, // 17: qcmesh.v1.AdminService.GetAddressBook:input_type -> qcmesh.v1.GetAddressBookRequest
+	15, // 18: qcmesh.v1.AdminService.BeginRestore:input_type -> qcmesh.v1.BeginRestoreRequest
+	17, // 19: qcmesh.v1.AdminService.Resume:input_type -> qcmesh.v1.ResumeRequest
+	19, // 20: qcmesh.v1.AdminService.ApproveLog:input_type -> qcmesh.v1.ApproveLogRequest
+	21, // 21: qcmesh.v1.AdminService.ScanMarks:input_type -> qcmesh.v1.ScanMarksRequest
+	27, // 22: qcmesh.v1.AdminService.ListUntrustedCallers:input_type -> qcmesh.v1.ListUntrustedCallersRequest
+	1,  // 23: qcmesh.v1.AdminService.ApplyUpdate:output_type -> qcmesh.v1.ApplyUpdateResponse
+	3,  // 24: qcmesh.v1.AdminService.ListReceivedUpdates:output_type -> qcmesh.v1.ListReceivedUpdatesResponse
+	6,  // 25: qcmesh.v1.AdminService.ImportEvidence:output_type -> qcmesh.v1.ImportEvidenceResponse
+	8,  // 26: qcmesh.v1.AdminService.ReadRegistryLog:output_type -> qcmesh.v1.ReadRegistryLogResponse
+	10, // 27: qcmesh.v1.AdminService.ReadRegistrySnapshot:output_type -> qcmesh.v1.ReadRegistrySnapshotResponse
+	12, // 28: qcmesh.v1.AdminService.InstallAddressBook:output_type -> qcmesh.v1.InstallAddressBookResponse
+	14, // 29: qcmesh.v1.AdminService.GetAddressBook:output_type -> qcmesh.v1.GetAddressBookResponse
+	16, // 30: qcmesh.v1.AdminService.BeginRestore:output_type -> qcmesh.v1.BeginRestoreResponse
+	18, // 31: qcmesh.v1.AdminService.Resume:output_type -> qcmesh.v1.ResumeResponse
+	20, // 32: qcmesh.v1.AdminService.ApproveLog:output_type -> qcmesh.v1.ApproveLogResponse
+	26, // 33: qcmesh.v1.AdminService.ScanMarks:output_type -> qcmesh.v1.ScanMarksResponse
+	28, // 34: qcmesh.v1.AdminService.ListUntrustedCallers:output_type -> qcmesh.v1.ListUntrustedCallersResponse
+	23, // [23:35] is the sub-list for method output_type
+	11, // [11:23] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_qcmesh_v1_admin_proto_init() }
