@@ -75,6 +75,7 @@ func (s *server) describeNodes() *qcmeshv1.GetTopologyResponse {
 	layout := book.GetLayout(s.config.Genesis.Replicas)
 	response := &qcmeshv1.GetTopologyResponse{
 		Mesh: s.config.Genesis.Anchor.Mesh, Replicas: uint32(layout.Replicas), AddressBookVersion: book.Version, GrowthStep: uint32(book.Growth),
+		LastRetiredReleaseUnixTimeMs: book.GetLastRetiredRelease(layout),
 	}
 	for _, node := range book.ListMembers() {
 		address := book.Find(node)

@@ -86,7 +86,7 @@ func TestRotationUndoesARetirementThatReceivedUpdatesDoNotSupport(t *testing.T) 
 	// No command retires a group with records, but the holder of a stolen key can sign that book.
 	stolen, err := meshdirectory.LoadMesh(mesh.Directory)
 	require.NoError(t, err)
-	require.NoError(t, stolen.RetireGroups([]topology.GroupID{1}))
+	require.NoError(t, stolen.RetireGroups([]topology.GroupID{1}, nil))
 	for _, node := range nodes {
 		require.NoError(t, os.RemoveAll(config.GetDataDirectory(mesh.Directory, node)))
 	}

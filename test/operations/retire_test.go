@@ -116,9 +116,15 @@ func TestRetiredGroupIsNoLongerNeeded(t *testing.T) {
 	mesh.RunCommand(exitError, "topology", "retire", "1").RequireText(`not entirely pruned, such as committee "eur" epoch 1`)
 	current := registerNextEpoch(mesh, old)
 	pruneEpoch(mesh, old)
+	afterRelease := takeTimestamp()
 	mesh.RunCommand(exitSuccess, "topology", "retire", "1").RequireText("Retired groups [1]", "node-5", "node-9")
 	waitForGroupExit(t, mesh, 1)
-	meshtest.RequireEqual(t, "rounds since the retired group's release", listAcceptedRounds(t, mesh.Directory, exitReconcile, "--since", beforeRelease), nil)
+	auditor := t.TempDir()
+	mesh.RunCommand(exitSuccess, "identity", "issue", "auditor/risk", "--output", meshdirectory.GetClientDirectory(auditor))
+	for _, directory := range []string{mesh.Directory, auditor} {
+		meshtest.RequireEqual(t, "rounds since the retired group's release", listAcceptedRounds(t, directory, exitReconcile, "--since", beforeRelease), nil)
+		meshtest.RequireEqual(t, "rounds after the retired group's release", listAcceptedRounds(t, directory, exitSuccess, "--since", afterRelease), nil)
+	}
 
 	for _, verifier := range slices.Concat(informedClients, newClients) {
 		requirePrunedRefusal(t, verifier, signed)
@@ -157,6 +163,20 @@ func TestRetiredGroupIsNoLongerNeeded(t *testing.T) {
 	added := mesh.RegisterCommittee("usd")
 	mesh.RunCommand(exitSuccess, "committee", "usd").RequireText("on groups [0 2 3]")
 	mesh.RequireReason(meshtest.SignFirst(added, mesh.FindRound(added, 3)), certificate.ReasonQuorumMet)
+}
+
+func TestGroupThatIsRetiredWhileStoppedMayHaveReleasesUpToItsRetirement(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 10)
+	old := mesh.RegisterCommittee("eur")
+	mesh.RunCommand(exitSuccess, "topology", "drain", "1")
+	registerNextEpoch(mesh, old)
+	pruneEpoch(mesh, old)
+	mesh.KillNodes(meshtest.ListOwners(1)...)
+	beforeRetirement := takeTimestamp()
+	mesh.RunCommand(exitSuccess, "topology", "retire", "1")
+	listAcceptedRounds(t, mesh.Directory, exitReconcile, "--since", beforeRetirement)
+	listAcceptedRounds(t, mesh.Directory, exitSuccess, "--since", time.Now().Add(meshdirectory.ClockTolerance+time.Second).Format(time.RFC3339Nano))
 }
 
 func TestRestoreFromBeforeTheDrainDoesNotNeedTheRetiredGroup(t *testing.T) {

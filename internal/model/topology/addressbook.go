@@ -18,6 +18,9 @@ type Address struct {
 	// MinProgress is a retired witness's report, which earlier releases signed into the book. Only their upgrade uses it.
 	// A disk that is behind it is stale.
 	MinProgress Progress `json:"-"`
+	// LastReleaseUnixMilli is a time that no release of a retired group follows, or 0 in the book of an earlier release.
+	// Only the entry of the group's first owner has it.
+	LastReleaseUnixMilli int64 `json:"-"`
 }
 
 // AddressBook lists every node's address. The highest
@@ -97,9 +100,14 @@ func (b *AddressBook) Clone() *AddressBook {
 	return &cloned
 }
 
-// HasSameNodes reports whether b and other differ at most in their versions and formats.
+// HasSameNodes reports whether b and other differ at most in their versions, their formats and the dates of
+// their retired groups. Each such date is a valid bound.
 func (b *AddressBook) HasSameNodes(other *AddressBook) bool {
-	return slices.Equal(b.Nodes, other.Nodes) && slices.Equal(b.AddedNodes, other.AddedNodes) && b.Growth == other.Growth
+	isSame := func(own, address Address) bool {
+		address.LastReleaseUnixMilli = own.LastReleaseUnixMilli
+		return own == address
+	}
+	return slices.EqualFunc(b.Nodes, other.Nodes, isSame) && slices.Equal(b.AddedNodes, other.AddedNodes) && b.Growth == other.Growth
 }
 
 // Extend appends the entries that only other has.
@@ -120,12 +128,14 @@ func (b *AddressBook) GetKeys(node NodeID) KeyState {
 func (b *AddressBook) Code(c *codec.Coder) {
 	(*addressBookV3)(b).Code(c)
 	for index := range b.Nodes {
-		b.Nodes[index].Keys.Hash.Code(c)
+		if b.Nodes[index].Keys.Hash.Code(c); b.Nodes[index].IsRetired() {
+			codec.Uint(c, &b.Nodes[index].LastReleaseUnixMilli)
+		}
 	}
 	b.codeGrowth(c)
 }
 
-// addressBookV3 is the format without key hashes.
+// addressBookV3 is the format without key hashes and dates.
 type addressBookV3 AddressBook
 
 func (*addressBookV3) SigningDomain() string { return "qcmesh/address-book/v3" }

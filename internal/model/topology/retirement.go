@@ -3,6 +3,7 @@ package topology
 import (
 	"cmp"
 	"math"
+	"time"
 )
 
 // RetiredGeneration is the KeyState.MinGeneration of a node whose group is retired.
@@ -53,4 +54,25 @@ func (b *AddressBook) Retire(layout Layout, groups []GroupID) {
 			address.Keys, address.MinProgress = KeyState{MinGeneration: RetiredGeneration}, Progress{}
 		}
 	}
+}
+
+// DateRetiredGroups gives each retired group that has no LastReleaseUnixMilli the result of getLastRelease.
+func (b *AddressBook) DateRetiredGroups(layout Layout, getLastRelease func(GroupID) time.Time) {
+	for group := range GroupID(b.CountGroups(layout)) {
+		if address := b.Find(layout.Owner(group, 0)); address.IsRetired() && address.LastReleaseUnixMilli == 0 {
+			address.LastReleaseUnixMilli = max(getLastRelease(group).UnixMilli(), 1)
+		}
+	}
+}
+
+// GetLastRetiredRelease returns the highest LastReleaseUnixMilli of the retired groups, or 0 if one of them has none.
+func (b *AddressBook) GetLastRetiredRelease(layout Layout) (unixMilli int64) {
+	for group := range GroupID(b.CountGroups(layout)) {
+		if address := b.Find(layout.Owner(group, 0)); address.IsRetired() && address.LastReleaseUnixMilli == 0 {
+			return 0
+		} else if address.IsRetired() {
+			unixMilli = max(unixMilli, address.LastReleaseUnixMilli)
+		}
+	}
+	return unixMilli
 }

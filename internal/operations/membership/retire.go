@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
+	"github.com/wilhaven/qcmesh/internal/operations/reports"
 )
 
 // Retirement lists retired groups, and the nodes whose machines can be switched off.
@@ -30,7 +32,8 @@ func (a *Manager) RetireGroups(ctx context.Context, groups []topology.GroupID) (
 		}
 	}
 	remaining := slices.DeleteFunc(slices.Clone(groups), a.IsRetired)
-	if err := a.checkGroupsUnused(ctx, remaining); err != nil {
+	logSize, err := a.checkGroupsUnused(ctx, remaining)
+	if err != nil {
 		return nil, err
 	}
 	change, err := a.changeTopology(ctx, func(statuses []meshclient.StatusReply) ([]topology.NodeID, error) {
@@ -43,7 +46,11 @@ func (a *Manager) RetireGroups(ctx context.Context, groups []topology.GroupID) (
 		if err := a.waitForTransfers(ctx, statuses, remaining); err != nil {
 			return nil, err
 		}
-		return a.ListOwners(groups...), a.Mesh.RetireGroups(groups)
+		lastReleases := a.fetchLastReleases(ctx, statuses, remaining, logSize)
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		return a.ListOwners(groups...), a.Mesh.RetireGroups(groups, lastReleases)
 	})
 	if err != nil {
 		return nil, err
@@ -59,33 +66,47 @@ func (a *Manager) RetireGroups(ctx context.Context, groups []topology.GroupID) (
 
 // checkGroupsUnused fails unless groups have no records and will get none. Both
 // conditions are permanent, so no concurrent command can invalidate the result.
-func (a *Manager) checkGroupsUnused(ctx context.Context, groups []topology.GroupID) error {
+// The first logSize entries of the registry log have all prunes of groups.
+func (a *Manager) checkGroupsUnused(ctx context.Context, groups []topology.GroupID) (logSize uint64, err error) {
 	if len(groups) == 0 {
-		return nil
+		return 0, nil
 	}
 	if slices.Contains(groups, topology.RegistryGroup) {
-		return errors.New("group 0 cannot be retired, because it holds the registry log")
+		return 0, errors.New("group 0 cannot be retired, because it holds the registry log")
 	}
 	state, err := a.FetchRegistryForGroups(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	for _, group := range groups {
 		if int(group) >= state.GroupCount() {
-			return fmt.Errorf("group %d was never activated; run `qcmesh topology activate` and `qcmesh topology drain %[1]d` first", group)
+			return 0, fmt.Errorf("group %d was never activated; run `qcmesh topology activate` and `qcmesh topology drain %[1]d` first", group)
 		}
 		if !state.IsDrained(group) {
-			return fmt.Errorf("group %d is not drained; run `qcmesh topology drain %[1]d` first", group)
+			return 0, fmt.Errorf("group %d is not drained; run `qcmesh topology drain %[1]d` first", group)
 		}
 		for _, placement := range state.GetPlacements(0) {
 			if slices.Contains(placement.Stripes, group) {
-				return fmt.Errorf("group %d has %d committee epochs that are not entirely pruned, such as committee %q epoch %d; "+
+				return 0, fmt.Errorf("group %d has %d committee epochs that are not entirely pruned, such as committee %q epoch %d; "+
 					"register their successors, and prune them with `qcmesh registry prune` or `qcmesh registry apply`",
 					group, state.GetGroupUsage(group).UnprunedEpochCount, placement.Committee, placement.Epoch)
 			}
 		}
 	}
-	return nil
+	return state.Size(), nil
+}
+
+// fetchLastReleases omits the groups in which no majority answers. All of their releases are pruned at logSize.
+func (a *Manager) fetchLastReleases(ctx context.Context, statuses []meshclient.StatusReply, groups []topology.GroupID, logSize uint64) map[topology.GroupID]time.Time {
+	lastReleases := map[topology.GroupID]time.Time{}
+	for _, group := range groups {
+		if a.HasMajority(meshclient.ListAnswering(statuses), group) {
+			if prunedTime, err := reports.New(a.Admin).FetchPrunedTime(ctx, group, logSize); err == nil {
+				lastReleases[group] = prunedTime
+			}
+		}
+	}
+	return lastReleases
 }
 
 // waitForTransfers waits until the running owners of retiring have sent their statements without a record to the groups

@@ -80,7 +80,7 @@ func (o *Observer) fetchPublicAddresses(ctx context.Context, nodes []topology.No
 	for index, node := range response.Nodes {
 		address := topology.Address{API: node.Endpoint, Site: node.Site}
 		if slices.Contains(response.RetiredGroups, node.Group) {
-			address = topology.Address{Keys: topology.KeyState{MinGeneration: topology.RetiredGeneration}}
+			address = topology.Address{Keys: topology.KeyState{MinGeneration: topology.RetiredGeneration}, LastReleaseUnixMilli: response.LastRetiredReleaseUnixTimeMs}
 		}
 		if index%layout.Replicas < layout.CountInitialOwners() {
 			book.Nodes = append(book.Nodes, address)

@@ -156,6 +156,7 @@ func (m *Mesh) changeAddressBookAs(signer authority.Signer, change func() error)
 		m.AddressBook = previous
 		return err
 	}
+	m.dateRetiredGroups(nil) // An earlier release dated none.
 	if err := atomicfile.SyncDirectory(config.GetNodesDirectory(m.Directory)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

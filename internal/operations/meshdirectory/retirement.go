@@ -1,17 +1,30 @@
 package meshdirectory
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
 )
 
-// RetireGroups writes an address book in which groups are retired.
-func (m *Mesh) RetireGroups(groups []topology.GroupID) error {
+// ClockTolerance is how far the clock of a command may be behind the owners'.
+const ClockTolerance = time.Hour
+
+// RetireGroups writes an address book in which groups are retired. lastReleases has the times that their owners have reported.
+func (m *Mesh) RetireGroups(groups []topology.GroupID, lastReleases map[topology.GroupID]time.Time) error {
 	return m.changeAddressBook(func() error {
 		m.AddressBook.Retire(m.GetLayout(), groups)
+		m.dateRetiredGroups(lastReleases)
 		return nil
+	})
+}
+
+// dateRetiredGroups assumes that an undated group which lastReleases lacks has just had its last release.
+func (m *Mesh) dateRetiredGroups(lastReleases map[topology.GroupID]time.Time) {
+	m.AddressBook.DateRetiredGroups(m.GetLayout(), func(group topology.GroupID) time.Time {
+		return cmp.Or(lastReleases[group], time.Now().Add(ClockTolerance))
 	})
 }
 

@@ -9,11 +9,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wilhaven/qcmesh/internal/operations/journal"
-
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/journal"
 	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 )
 
 // Completeness says whether a list of releases may lack one.
@@ -41,9 +41,6 @@ func (c *Completeness) IsCompleteForRetainedEpochs() bool {
 	return !c.RolledBack && c.JournalError == "" && !c.MayLackEpochs && len(c.IncompleteGroups) == 0 && len(c.IncompleteEpochs) == c.PrunedEpochCount
 }
 
-// restoreClockTolerance is how far the clock that has dated a restore may have been behind the owners'.
-const restoreClockTolerance = time.Hour
-
 // ListScope is what a list of releases selects.
 type ListScope struct {
 	// Names has the IDs of the selected epochs.
@@ -60,7 +57,7 @@ func (s *ListScope) followsRestores(state *registry.State) bool {
 	for group := range topology.GroupID(state.GroupCount()) {
 		latestID = max(latestID, state.GetRestoreID(group))
 	}
-	return s.Since.After(time.Unix(0, int64(min(latestID, math.MaxInt64))).Add(restoreClockTolerance))
+	return s.Since.After(time.Unix(0, int64(min(latestID, math.MaxInt64))).Add(meshdirectory.ClockTolerance))
 }
 
 // AssessCompleteness updates state, and completes result, which has the IncompleteGroups and the PrunedThrough of a finished scan.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math"
 	"os"
 	"slices"
 	"sync"
@@ -15,7 +14,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/reports"
-	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
 // AcceptanceQuery selects the acceptances from Since on and, unless Until is zero, before Until.
@@ -53,7 +51,7 @@ func (a *Pruner) WriteAcceptances(ctx context.Context, query AcceptanceQuery, ou
 	}
 	request, groups := reports.BuildRangeScan(state, func(id uint32) bool { return e.epochs[id] != nil })
 	// An owner with a shorter log still has every mark that it wrote.
-	request.MinLogSize, request.IncludeSignatures, request.IncludePrunedTime = 0, true, true
+	request.MinLogSize = 0
 	if request.MinUnixTimeMs = query.Since.UnixMilli(); !query.Until.IsZero() {
 		request.EndUnixTimeMs = max(query.Until.UnixMilli(), 1)
 	}
@@ -62,9 +60,10 @@ func (a *Pruner) WriteAcceptances(ctx context.Context, query AcceptanceQuery, ou
 	// The registry does not keep the groups of an entirely pruned epoch.
 	if hasCompactedEpoch {
 		groups = slices.DeleteFunc(a.ListGroups(), func(group topology.GroupID) bool { return int(group) >= state.GroupCount() })
-		// Only its own owners knew when a retired group had its last release.
-		scans.isPrunedTimeUnknown = len(groups) < state.GroupCount()
-		request.EpochRanges = append(request.EpochRanges, &qcmeshv1.EpochRange{FirstId: math.MaxUint32, LastId: math.MaxUint32})
+		// The address book answers for the retired groups.
+		scans.prunedUnixMilli = a.Addresses.GetLastRetiredRelease(a.Layout)
+		scans.isPrunedTimeUnknown = len(groups) < state.GroupCount() && scans.prunedUnixMilli == 0
+		request.EpochRanges = append(request.EpochRanges, reports.NewUnusedRange())
 	}
 	if err := e.exportGroups(ctx, groups, output, scans.scanGroup); err != nil {
 		return nil, err
@@ -90,14 +89,7 @@ type periodScans struct {
 
 // scanGroup is Admin.scanGroup, but fails only if ctx ends.
 func (p *periodScans) scanGroup(ctx context.Context, scan reports.GroupScan) (quorum.Slots, error) {
-	var prunedTimes []int64
-	visit := scan.Visit
-	scan.Visit = func(slot int, page *qcmeshv1.ScanMarksResponse) {
-		if visit(slot, page); page.NextPageToken == "" {
-			prunedTimes = append(prunedTimes, page.PrunedUnixTimeMs)
-		}
-	}
-	ended, err := p.admin.ScanGroup(ctx, scan)
+	ended, prunedTime, err := p.admin.ScanGroupWithPrunedTime(ctx, scan)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch {
@@ -108,9 +100,7 @@ func (p *periodScans) scanGroup(ctx context.Context, scan reports.GroupScan) (qu
 			p.incompleteGroups = append(p.incompleteGroups, scan.Group)
 		}
 	default:
-		// Any majority has a mark of each acceptance, so the owners with a new disk or a wrong clock need not count.
-		slices.Sort(prunedTimes)
-		p.prunedUnixMilli = max(p.prunedUnixMilli, prunedTimes[p.admin.Layout.Majority()-1])
+		p.prunedUnixMilli = max(p.prunedUnixMilli, prunedTime.UnixMilli())
 	}
 	return ended, ctx.Err()
 }

@@ -2311,9 +2311,12 @@ type GetTopologyResponse struct {
 	RetiredGroups []uint32 `protobuf:"varint,20,rep,packed,name=retired_groups,json=retiredGroups,proto3" json:"retired_groups,omitempty"`
 	// 0 unless `qcmesh topology grow` has begun, and 9 once it is complete. From
 	// step 2 on, replicas is 6, and nodes has each group's added owner after the others.
-	GrowthStep    uint32 `protobuf:"varint,21,opt,name=growth_step,json=growthStep,proto3" json:"growth_step,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GrowthStep uint32 `protobuf:"varint,21,opt,name=growth_step,json=growthStep,proto3" json:"growth_step,omitempty"`
+	// No release of the retired_groups is later than this. It is 0 if there is
+	// no such group, or if the address book does not date one.
+	LastRetiredReleaseUnixTimeMs int64 `protobuf:"varint,22,opt,name=last_retired_release_unix_time_ms,json=lastRetiredReleaseUnixTimeMs,proto3" json:"last_retired_release_unix_time_ms,omitempty"`
+	unknownFields                protoimpl.UnknownFields
+	sizeCache                    protoimpl.SizeCache
 }
 
 func (x *GetTopologyResponse) Reset() {
@@ -2405,6 +2408,13 @@ func (x *GetTopologyResponse) GetRetiredGroups() []uint32 {
 func (x *GetTopologyResponse) GetGrowthStep() uint32 {
 	if x != nil {
 		return x.GrowthStep
+	}
+	return 0
+}
+
+func (x *GetTopologyResponse) GetLastRetiredReleaseUnixTimeMs() int64 {
+	if x != nil {
+		return x.LastRetiredReleaseUnixTimeMs
 	}
 	return 0
 }
@@ -3742,7 +3752,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\tPlacement\x12\x1c\n" +
 	"\tcommittee\x18\x01 \x01(\tR\tcommittee\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xf1\x02\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xba\x03\n" +
 	"\x13GetTopologyResponse\x12\x12\n" +
 	"\x04mesh\x18\x01 \x01(\tR\x04mesh\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x120\n" +
@@ -3756,7 +3766,8 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"epochCount\x12%\n" +
 	"\x0eretired_groups\x18\x14 \x03(\rR\rretiredGroups\x12\x1f\n" +
 	"\vgrowth_step\x18\x15 \x01(\rR\n" +
-	"growthStep\"N\n" +
+	"growthStep\x12G\n" +
+	"!last_retired_release_unix_time_ms\x18\x16 \x01(\x03R\x1clastRetiredReleaseUnixTimeMs\"N\n" +
 	"\x15ExportRegistryRequest\x12\x1f\n" +
 	"\vstart_index\x18\x01 \x01(\x04R\n" +
 	"startIndex\x12\x14\n" +
