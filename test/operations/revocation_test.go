@@ -52,6 +52,17 @@ func TestRevokedNodeStopsAndItsReplacementServes(t *testing.T) {
 	mesh.RequireConflictRefused(committee, 1)
 }
 
+func TestGroupWithARevokedNodeStartsAfterAPowerLoss(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 6)
+	committee := mesh.RegisterCommittee("eur")
+	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
+	mesh.RunCommand(exitSuccess, "identity", "revoke", "node-5", "--force").RequireText("lacks an owner, and so tolerates one failure fewer, until")
+	mesh.KillNodes(0, 1, 2, 3, 4, 5)
+	mesh.StartNodes(0, 1, 2, 3, 4)
+	mesh.RequireConflictRefused(committee, 1)
+}
+
 func TestRevocationWithoutQuorumSpreadsAndSurvivesOldDisks(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 10)
