@@ -48,7 +48,7 @@ func TestRerunOfANodesRevocationWritesTheClientFile(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
 	directory := meshdirectory.GetClientDirectory(mesh.Directory)
-	mesh.RunCommand(exitSuccess, "identity", "revoke", "node-4", "--force")
+	mesh.RunCommand(exitSuccess, "identity", "revoke", "node-4", "--force").RequireText("group 0 lacks an owner, and so tolerates one failure fewer")
 	require.NoError(t, os.Remove(filepath.Join(directory, credentials.RevokedNodesFile)))
 	mesh.RunCommand(exitSuccess, "identity", "revoke", "node-4", "--force")
 	revoked, err := credentials.ReadRevokedNodes(directory)

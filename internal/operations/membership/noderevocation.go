@@ -43,7 +43,7 @@ func (a *Manager) RevokeNode(ctx context.Context, id topology.NodeID, confirm Co
 		warnings = append(warnings, fmt.Sprintf("the revocation is incomplete: %d nodes of group %d have it, so the others may still form a majority with the key; "+
 			"run this command again once %d answer", a.CountOwners(holders, group), group, a.Layout.Majority()))
 	}
-	warnings = append(warnings, fmt.Sprintf("group %d lacks an owner, and cannot start after a power loss, until you run `qcmesh topology replace %s`", group, id))
+	warnings = append(warnings, fmt.Sprintf("group %d lacks an owner, and so tolerates one failure fewer, until you run `qcmesh topology replace %s`", group, id))
 	return warnings, clientErr
 }
 

@@ -89,7 +89,7 @@ const (
 	Reason_REASON_UNKNOWN_COMMITTEE Reason = 6
 	Reason_REASON_EVIDENCE_PENDING  Reason = 7
 	Reason_REASON_OVERLOADED        Reason = 8
-	// The key's owners have restarted and lack what they confirmed earlier.
+	// Never sent. A group that may have been rolled back gives REASON_NO_MAJORITY.
 	Reason_REASON_ROLLBACK_DETECTED Reason = 9
 )
 
