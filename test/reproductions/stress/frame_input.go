@@ -152,16 +152,14 @@ func init() {
 			}
 			return request
 		}
-		createAudit := func() clientwire.Message {
-			return &clientwire.AuditRequest{ID: 1, Acceptances: []clientwire.Acceptance{{Key: create().Key}, {Key: create().Key}}}
-		}
+		creditRequest := &clientwire.CreditRequest{NeedsCredit: true, HasLoad: true, QueueTime: time.Millisecond, SlowOwner: 1}
 		cases := map[string]func(){
 			"control": func() { time.Sleep(3 * time.Second) },
 			"mutated": func() {
 				runConnections(100000, 8, func(conn *tls.Conn, _ string) {
 					go io.Copy(io.Discard, conn)
 					for range 2000 {
-						messages := []clientwire.Message{createProofRequest(rand.IntN(2)), createAudit(), &clientwire.Lookup{Key: create().Key}, &clientwire.Lookup{FirstEpochID: 1 << 31}}
+						messages := []clientwire.Message{createProofRequest(rand.IntN(2)), creditRequest, &clientwire.Lookup{Key: create().Key}, &clientwire.Lookup{FirstEpochID: 1 << 31}}
 						payload := encodeFrame(messages[rand.IntN(4)])[4:]
 						for range 1 + rand.IntN(3) {
 							payload[rand.IntN(min(len(payload), 16<<rand.IntN(8)))] = []byte{0, 1, 127, 128, 255, byte(rand.IntN(256))}[rand.IntN(6)]
