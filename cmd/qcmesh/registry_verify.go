@@ -110,7 +110,7 @@ func buildRegistryReport(logs []*registryexport.History, paths []string, compari
 		checkpoint, genesisHash := h.State.Checkpoint(), h.GetGenesisHash()
 		report.Exports = append(report.Exports, verifiedLog{
 			exportedLog: exportedLog{paths[index], checkpoint.Size, checkpoint.Head[:]},
-			Mesh:        h.Genesis.Anchor.Mesh, GenesisHash: genesisHash[:], EpochCount: h.State.CountRegisteredEpochs(),
+			Mesh:        h.Genesis.Anchor.Mesh, GenesisHash: genesisHash[:], EpochCount: h.State.Epochs.CountRegisteredEpochs(),
 			Changes: slices.DeleteFunc(append([]*registryexport.Change{}, h.Changes...), func(change *registryexport.Change) bool {
 				return change.RegistrySize <= commonSize || committee != "" && change.Committee != committee
 			}),

@@ -87,10 +87,10 @@ func (s *server) ListEvidence(ctx context.Context, request *qcmeshv1.ListEvidenc
 // buildEvidencePage lists logged proofs in log order, which is the same at every node.
 // Unless isLoggedOnly, the last page also has the proofs that are still on their way there.
 func buildEvidencePage(v *protocol.Verifier, offset int, isLoggedOnly bool) evidencePage {
-	page := evidencePage{response: new(qcmeshv1.ListEvidenceResponse), logged: v.Registry.ListEvidence()}
+	page := evidencePage{response: new(qcmeshv1.ListEvidenceResponse), logged: v.Registry.Signers.ListEvidence()}
 	add := func(evidence certificate.Evidence, isStored bool) {
 		message := apiconvert.EvidenceToProto(&evidence)
-		message.Id, _ = v.Registry.FindSignerID(evidence.PublicKey)
+		message.Id, _ = v.Registry.Signers.FindSignerID(evidence.PublicKey)
 		message.State = getEvidenceState(isStored)
 		page.response.Evidence = append(page.response.Evidence, message)
 	}

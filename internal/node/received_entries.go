@@ -161,7 +161,7 @@ func (s *server) readUnsavedEntries(ctx context.Context) (*logPage, error) {
 				size = file.Size - 1 // A crash may have left the last file partial.
 			}
 		}
-		page := &logPage{start: state.CheckpointAt(size), updates: state.ListUpdates(), restoreID: state.GetHighestRestoreID()}
+		page := &logPage{start: state.CheckpointAt(size), updates: state.ListUpdates(), restoreID: state.Groups.GetHighestRestoreID()}
 		v.Log.Entries.ReadEntries(size, logPageBytes, func(entries [][]byte, err error) {
 			page.entries = entries
 			done(page, err)

@@ -96,7 +96,7 @@ func recheckCaller(ctx context.Context, v *protocol.Verifier) error {
 		return nil
 	}
 	caller := conn.credential.Identity
-	isRevoked := v.Registry.IsIdentityRevoked(caller.Name)
+	isRevoked := v.Registry.Identities.IsRevoked(caller.Name)
 	if node, err := topology.ParseNodeID(caller.Name); err == nil {
 		isRevoked = caller.KeyGeneration < v.Log.Members.GetKeys(node).MinGeneration
 	}

@@ -31,7 +31,7 @@ func (s *server) listRevocations(ctx context.Context, pageToken string) (*qcmesh
 func buildRevocationPage(state *registry.State, first lineage.Node) *qcmeshv1.ListEvidenceResponse {
 	graph, list := state.Lineage(), new(qcmeshv1.RevocationList)
 	page := &qcmeshv1.ListEvidenceResponse{RevocationList: list}
-	for node, revocation := range state.GetLineageRevocations(first) {
+	for node, revocation := range state.Signers.GetLineageRevocations(first) {
 		if len(list.Revocations) == revocationPageSize {
 			page.NextPageToken = strconv.FormatUint(uint64(node), 10)
 			break

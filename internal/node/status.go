@@ -121,7 +121,7 @@ func describeVerifier(v *protocol.Verifier) *qcmeshv1.GetStatusResponse {
 		Observations:         listObservations(v),
 		KeyRevocations:       listKeyRevocations(v),
 		AddressBookVersion:   v.Log.Members.GetAddressBook().Version,
-		RestoreId:            max(recovery.RestoreID, v.Registry.GetRestoreID(v.Group)),
+		RestoreId:            max(recovery.RestoreID, v.Registry.Groups.GetRestoreID(v.Group)),
 	}
 }
 

@@ -41,11 +41,11 @@ func (s *server) GetTopology(ctx context.Context, request *qcmeshv1.GetTopologyR
 func (s *server) readCurrentPlacements(ctx context.Context, offset uint32) (*qcmeshv1.GetTopologyResponse, error) {
 	page := topologyPage{s.describeNodes(), maxCurrentTopologyBytes}
 	return callLoop(ctx, s, func(v *protocol.Verifier, done func(*qcmeshv1.GetTopologyResponse, error)) {
-		page.response.EpochCount = v.Registry.CountRegisteredEpochs()
+		page.response.EpochCount = v.Registry.Epochs.CountRegisteredEpochs()
 		page.response.NextPlacementOffset = max(offset, page.response.EpochCount)
-		for id, placement := range v.Registry.GetCurrentPlacements(v.Registry.FindEpochID(offset)) {
+		for id, placement := range v.Registry.Epochs.GetCurrentPlacements(v.Registry.Epochs.FindEpochID(offset)) {
 			if !page.addPlacement(placement) {
-				page.response.NextPlacementOffset = v.Registry.CountEpochsBelow(id + 1)
+				page.response.NextPlacementOffset = v.Registry.Epochs.CountEpochsBelow(id + 1)
 				break
 			}
 		}
@@ -57,7 +57,7 @@ func (s *server) readAllPlacements(ctx context.Context, offset uint32) (*qcmeshv
 	response := s.describeNodes()
 	page := topologyPage{response, maxTopologyBytes - proto.Size(response)}
 	reader, err := callLoop(ctx, s, func(v *protocol.Verifier, done func(*registrylog.PlacementReader, error)) {
-		response.EpochCount = v.Registry.CountRegisteredEpochs()
+		response.EpochCount = v.Registry.Epochs.CountRegisteredEpochs()
 		done(v.Log.Entries.NewPlacementReader(offset), nil)
 	})
 	if err != nil {

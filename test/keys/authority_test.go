@@ -107,7 +107,7 @@ func TestOldKeyStaysDisabledAfterEveryDiskIsRolledBack(t *testing.T) {
 	mesh.RequireReason(meshtest.SignFirst(newKeyCommittee, 1), certificate.ReasonSealed)
 	state, err := mesh.OpenAdmin().FetchRegistry(t.Context())
 	meshtest.RequireNoError(t, err)
-	meshtest.RequireEqual(t, "revocation count", len(state.Revocations()), 0)
+	meshtest.RequireEqual(t, "revocation count", len(state.Identities.ListRevoked()), 0)
 	meshtest.RequireEqual(t, "generation in the log", len(state.GetAuthorityChain()), 2)
 	requireOldKeyRejected(t, oldCopy, 0)
 }

@@ -173,7 +173,7 @@ func TestManualRecoversFromADisasterWithItsBackup(t *testing.T) {
 	meshtest.RequireEqual(t, "revoked signers", statusCounts[certificate.SignerStatusRevoked], 1)
 	state, err := mesh.OpenAdmin().FetchRegistry(t.Context())
 	meshtest.RequireNoError(t, err)
-	meshtest.RequireEqual(t, "revoked identities", state.Revocations(), []string{"bank-7"})
+	meshtest.RequireEqual(t, "revoked identities", state.Identities.ListRevoked(), []string{"bank-7"})
 
 	// The backup goes on, and keeps the log from before the disaster.
 	mesh.RunCommand(exitSuccess, "backup", "create", manual.getBackupPath()).RequireText("keeps that file, and continues in registry-2.jsonl")

@@ -66,7 +66,7 @@ func TestEpochThatWasReviewedBeforeARestoreIsRejected(t *testing.T) {
 	require.ErrorContains(t, err, "was checked before restore")
 	state, err := mesh.OpenAdmin().FetchRegistry(t.Context())
 	meshtest.RequireNoError(t, err)
-	meshtest.RequireEqual(t, "count of epochs", state.CountRegisteredEpochs(), 0)
+	meshtest.RequireEqual(t, "count of epochs", state.Epochs.CountRegisteredEpochs(), 0)
 }
 
 func TestUpdateThatAnotherCopyResolvedBlocksNoRegistration(t *testing.T) {

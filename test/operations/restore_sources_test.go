@@ -279,6 +279,6 @@ func TestRevocationOfAnUpdateThatCannotBeReplayedReturns(t *testing.T) {
 	lost.mesh.ApplyUpdate(new(registry.Update))
 	state, err := lost.mesh.OpenAdmin().FetchRegistry(t.Context())
 	meshtest.RequireNoError(t, err)
-	meshtest.RequireEqual(t, "revocations", state.Revocations(), []string{"bank"})
-	meshtest.RequireEqual(t, "count of unresolved updates", len(state.ListUnresolvedUpdates()), 1)
+	meshtest.RequireEqual(t, "revocations", state.Identities.ListRevoked(), []string{"bank"})
+	meshtest.RequireEqual(t, "count of unresolved updates", len(state.LostUpdates.ListUnresolved()), 1)
 }

@@ -23,7 +23,7 @@ func requireSealedUntilNextEpoch(t *testing.T, mesh *meshtest.Mesh, committee *d
 	state, err := mesh.OpenAdmin().FetchRegistry(t.Context())
 	meshtest.RequireNoError(t, err)
 	// Only a restore of the registry group makes the new number need a confirmation.
-	confirmation := fmt.Sprint(assumeUnusedFlag, "=", state.GetRestoreID(topology.RegistryGroup) != 0)
+	confirmation := fmt.Sprint(assumeUnusedFlag, "=", state.Groups.GetRestoreID(topology.RegistryGroup) != 0)
 	mesh.RunCommand(exitSuccess, "registry", "apply", confirmation, meshtest.WriteFile(t, "registry.jsonl", formatRegistryFile(t, committee.BuildUpdate())))
 	mesh.RequireReason(committee.SignRelease(mesh.FindRound(committee, group), "next", 0, demo.MemberCount), certificate.ReasonQuorumMet)
 }

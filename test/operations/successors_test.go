@@ -71,7 +71,7 @@ func TestRestorePrintsASummaryAndTheDailyRollGoesOn(t *testing.T) {
 		mesh.RunCommand(exitSuccess, "registry", "prune", "--older-than", "1ms")
 		state, err := mesh.OpenAdmin().FetchRegistry(t.Context())
 		meshtest.RequireNoError(t, err)
-		for _, number := range state.ListEpochNumbers("eur") {
+		for _, number := range state.Epochs.ListEpochNumbers("eur") {
 			if isPruned := state.FindEpoch("eur", number).IsPruned(registry.AllRounds); isPruned != (number < committee.Epoch) {
 				return fmt.Errorf("epoch %d is pruned: %t", number, isPruned)
 			}

@@ -26,7 +26,7 @@ func TestReleasedPruneOfAWholeEpochIsCompacted(t *testing.T) {
 			state, err := mesh.OpenAdmin().FetchRegistry(t.Context())
 			meshtest.RequireNoError(t, err)
 			meshtest.RequireEqual(t, "ID of gbp", state.FindEpoch("gbp", 1).ID, registry.CompactedEpochID)
-			meshtest.RequireEqual(t, "pending barrier count", len(state.GetPendingBarriers()), 0)
+			meshtest.RequireEqual(t, "pending barrier count", len(state.Barriers.List()), 0)
 			updates := state.ListUpdates()
 			meshtest.RequireEqual(t, "marker entries after the last update", state.Size()-updates[len(updates)-1].LogSize, 1)
 

@@ -136,7 +136,7 @@ func (h *history) registerEpochs(ctx context.Context, meshDirectory string) erro
 	if err != nil {
 		return err
 	}
-	for id, placement := range state.GetPlacements(0) {
+	for id, placement := range state.Epochs.GetPlacements(0) {
 		if key := (decision{committee: int(id) % committeeCount, day: int(id) / committeeCount}).getKey(); placement.Committee != key.Committee || placement.Epoch != key.Epoch {
 			return fmt.Errorf("epoch ID %d is %s epoch %d, expected %s epoch %d", id, placement.Committee, placement.Epoch, key.Committee, key.Epoch)
 		}

@@ -36,12 +36,12 @@ func TestLogIgnoresSupersededKeys(t *testing.T) {
 		{authority.Signer{PrivateKey: first.PrivateKey, Chain: rotated}, false},
 	} {
 		step.signer.Mesh = first.Mesh
-		previousCount := len(state.Revocations())
+		previousCount := len(state.Identities.ListRevoked())
 		signed := step.signer.Sign(&registry.Update{Revocations: []string{string(rune('a' + index))}})
 		if err := state.Append(codec.Append(nil, &registry.Entry{Updates: []authority.Signed{signed}})); err != nil {
 			t.Fatal(err)
 		}
-		if actual := len(state.Revocations()) > previousCount; actual != step.isApplied {
+		if actual := len(state.Identities.ListRevoked()) > previousCount; actual != step.isApplied {
 			t.Fatalf("step %d: isApplied is %t, expected %t", index, actual, step.isApplied)
 		}
 		for _, logged := range state.ListUpdates() {

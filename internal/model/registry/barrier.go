@@ -1,9 +1,6 @@
 package registry
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/wilhaven/qcmesh/internal/model/lineage"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 )
@@ -43,16 +40,6 @@ type pendingRanges struct {
 	rounds  closedRounds
 }
 
-// GetPendingBarriers returns, in a new slice, the barriers without a marker in
-// ascending order of ID.
-func (s *State) GetPendingBarriers() []Barrier {
-	barriers := make([]Barrier, len(s.barriers))
-	for index, pending := range s.barriers {
-		barriers[index] = pending.Barrier
-	}
-	return barriers
-}
-
 func (s *State) addAffectedRow(barrier *pendingBarrier, row *epochRow) {
 	row.version = s.Size()
 	barrier.groups, barrier.needsMarker = barrier.groups.union(row.stripes), true
@@ -73,34 +60,18 @@ func (s *State) openBarrier(barrier *pendingBarrier) {
 		s.storeFacts(barrier)
 		return
 	}
-	barrier.Groups = barrier.groups.listGroups()
-	for _, edge := range barrier.edges {
-		setMapEntry(&s.isEdgePending, edge, true)
-	}
-	s.lastBarrierID++
-	barrier.ID, barrier.Size = s.lastBarrierID, s.Size()
-	s.barriers = append(s.barriers, barrier)
+	s.Barriers.add(barrier, s.Size())
 }
 
 func (s *State) applyMarkers(barrierIDs []uint64) {
 	for _, barrierID := range barrierIDs {
-		s.applyMarker(barrierID)
+		if barrier := s.Barriers.remove(barrierID); barrier != nil {
+			s.storeFacts(barrier)
+		}
 	}
 	if hasCompactedRows := s.compactedEpoch.Version == s.Size(); hasCompactedRows {
-		s.epochs.removeCompactedRows()
-		s.views.evictViews(func(view *Epoch) bool { return s.epochs.findRow(view.ID) == nil })
-	}
-}
-
-func (s *State) applyMarker(barrierID uint64) {
-	index, found := slices.BinarySearchFunc(s.barriers, barrierID, func(barrier *pendingBarrier, id uint64) int {
-		return cmp.Compare(barrier.ID, id)
-	})
-	if found {
-		s.storeFacts(s.barriers[index])
-		// Markers mostly follow the order of the barriers, so few precede this one.
-		copy(s.barriers[1:], s.barriers[:index])
-		s.barriers[0], s.barriers = nil, s.barriers[1:]
+		s.Epochs.removeCompactedRows()
+		s.views.evictViews(func(view *Epoch) bool { return s.Epochs.findRow(view.ID) == nil })
 	}
 }
 
@@ -109,19 +80,16 @@ func (s *State) storeFacts(barrier *pendingBarrier) {
 		s.storeEvidence(barrier.evidence)
 	}
 	s.storeRevokedLineage(barrier.revokedLineage)
-	for _, edge := range barrier.edges {
-		delete(s.isEdgePending, edge)
-	}
+	s.Barriers.forgetEdges(barrier.edges)
 	for _, pending := range barrier.ranges {
 		// A later barrier may have completed first, and compacted the epoch.
-		if row := s.epochs.findRow(pending.epochID); row != nil {
+		if row := s.Epochs.findRow(pending.epochID); row != nil {
 			next := row.closure.Value()
 			next.stored = next.stored.join(pending.rounds)
 			s.setClosure(row, next)
 		}
 	}
 	for _, restore := range barrier.restores {
-		restored := &s.groups[restore.Group]
-		restored.storedRestoreID = max(restored.storedRestoreID, restore.ID)
+		s.Groups.storeRestore(restore)
 	}
 }

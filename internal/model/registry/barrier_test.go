@@ -34,7 +34,7 @@ func buildBarrier(id, size uint64, epochs ...*registry.Epoch) registry.Barrier {
 
 func checkBarriers(t *testing.T, log *registrytest.Log, expected ...registry.Barrier) {
 	t.Helper()
-	require.Equal(t, "pending barriers", log.GetPendingBarriers(), append([]registry.Barrier{}, expected...))
+	require.Equal(t, "pending barriers", log.Barriers.List(), append([]registry.Barrier{}, expected...))
 }
 
 func TestEvidenceQuarantinesAtItsOwnMarker(t *testing.T) {
@@ -59,7 +59,7 @@ func TestEvidenceQuarantinesAtItsOwnMarker(t *testing.T) {
 	require.Equal(t, "Quarantined", listQuarantined(), []bitset.Set{0b100, 0b001, 0, 0b011})
 	require.Equal(t, "Version", []uint64{eur.Version, usd.Version, gbp.Version, later.Version}, []uint64{4, 4, 4, 5})
 	for index, expected := range []bool{false, true, true} {
-		require.Equal(t, "Stored", log.FindEvidence(proofs[index].PublicKey).Stored, expected)
+		require.Equal(t, "Stored", log.Signers.FindEvidence(proofs[index].PublicKey).Stored, expected)
 	}
 }
 
@@ -69,10 +69,10 @@ func TestLateParentReachesMembersThroughAPendingEdge(t *testing.T) {
 	log.CompleteBarriers()
 	first, second, unrelated := declareParent("b", "host"), declareParent("host", "image"), declareParent("spare", "image")
 	log.Apply(first)
-	require.Equal(t, "selection", log.Resolve(eur).SelectIndependent(0b111), 0b111)
+	require.Equal(t, "selection", log.Signers.Resolve(eur).SelectIndependent(0b111), 0b111)
 	log.Apply(second, declareParent("spare", "spare"), unrelated)
-	require.Equal(t, "selection", log.Resolve(eur).SelectIndependent(0b111), 0b101)
-	require.Equal(t, "shared ancestor", log.Resolve(eur).SharedAncestor(0, 1), "image")
+	require.Equal(t, "selection", log.Signers.Resolve(eur).SelectIndependent(0b111), 0b101)
+	require.Equal(t, "shared ancestor", log.Signers.Resolve(eur).SharedAncestor(0, 1), "image")
 	require.Equal(t, "Version", []uint64{eur.Version, usd.Version}, []uint64{7, 2})
 	checkBarriers(t, log, buildBarrier(2, 6, eur), buildBarrier(3, 7, eur))
 	require.Equal(t, "status without an affected epoch", log.GetStatus(unrelated), registry.UpdateStored)
@@ -140,7 +140,7 @@ func TestStoredEdgesBindTheOldestPermittedCoordinator(t *testing.T) {
 		var edges []lineage.Edge
 		for step := range 25 {
 			name := fmt.Sprintf("seed %d step %d", seed, step)
-			if barriers := log.GetPendingBarriers(); len(barriers) > 0 && random.IntN(3) == 0 {
+			if barriers := log.Barriers.List(); len(barriers) > 0 && random.IntN(3) == 0 {
 				barrier := barriers[random.IntN(len(barriers))]
 				log.AppendEntry(registry.Entry{Markers: []uint64{barrier.ID}})
 				for _, group := range barrier.Groups {
@@ -172,7 +172,7 @@ func TestStoredEdgesBindTheOldestPermittedCoordinator(t *testing.T) {
 				oldest := oldestStates[epoch.Stripes[0]]
 				oldestEpoch := oldest.FindEpochByID(epoch.ID)
 				for index := range members {
-					current, lagging := log.Resolve(epoch).Related(index), oldest.Resolve(oldestEpoch).Related(index)
+					current, lagging := log.Signers.Resolve(epoch).Related(index), oldest.Signers.Resolve(oldestEpoch).Related(index)
 					require.Equal(t, name+": cached relations", current, logged.Relate(members).Related(index))
 					require.Equal(t, name+": stored relations that a coordinator can miss", stored.Relate(members).Related(index)&^lagging, 0)
 					if oldestEpoch.Version == epoch.Version {

@@ -131,7 +131,7 @@ func BenchmarkRequestPath(b *testing.B) {
 	})
 	b.Run("CachedWeight", func(b *testing.B) {
 		for b.Loop() {
-			log.Resolve(epoch).SelectIndependent(1<<11 - 1)
+			log.Signers.Resolve(epoch).SelectIndependent(1<<11 - 1)
 		}
 	})
 }

@@ -92,7 +92,7 @@ func (s *State) CheckUpdate(update *Update) (UpdateStatus, error) {
 
 func (s *State) prepareChange(update *Update) (*change, error) {
 	c := &change{state: s}
-	if err := c.lineage.prepare(&s.graph, update.Lineage, s.isEdgePending); err != nil {
+	if err := c.lineage.prepare(&s.Signers.graph, update.Lineage, s.Barriers.isEdgePending); err != nil {
 		return nil, err
 	}
 	c.status = c.lineage.getStatus()
@@ -163,7 +163,7 @@ func (c *change) addGroups(update *Update) error {
 	}
 	undrained := make(map[topology.GroupID]bool)
 	for id := range topology.GroupID(c.getGroupCount()) {
-		if !c.state.IsDrained(id) {
+		if !c.state.Groups.IsDrained(id) {
 			undrained[id] = true
 		}
 	}
@@ -183,7 +183,7 @@ func (c *change) addRevocation(name *string) error {
 	if err := certificate.ValidateName("name", *name); err != nil {
 		return err
 	}
-	if !c.state.isRevoked[*name] {
+	if !c.state.Identities.isRevoked[*name] {
 		addFact(c, &c.facts.Revocations, *name, UpdateNew)
 	}
 	return nil
@@ -193,7 +193,7 @@ func (c *change) addRestore(restore *Restore) error {
 	if err := c.checkGroup(&restore.Group); err != nil {
 		return err
 	}
-	restored := c.state.getGroup(restore.Group)
+	restored := c.state.Groups.getGroup(restore.Group)
 	addFact(c, &c.facts.Restores, *restore, getFactStatus(restore.ID <= restored.restoreID, restore.ID <= restored.storedRestoreID))
 	return nil
 }

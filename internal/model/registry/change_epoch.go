@@ -11,12 +11,12 @@ import (
 
 func (m *Committee) getStripeCount() int { return cmp.Or(m.StripeCount, DefaultStripeCount) }
 
-func (s *State) buildCommittee(key epochKey, packed packedDefinition) *Committee {
+func (t *SignerTable) buildCommittee(key epochKey, packed packedDefinition) *Committee {
 	d := packed.unpack()
 	committee := &Committee{Name: key.name, Epoch: key.number, Threshold: int(d.threshold), StripeCount: int(d.stripeCount)}
 	committee.Members = make([]string, d.memberCount)
 	for index, node := range d.getMembers() {
-		committee.Members[index] = s.graph.GetID(node)
+		committee.Members[index] = t.graph.GetID(node)
 	}
 	return committee
 }
@@ -24,8 +24,8 @@ func (s *State) buildCommittee(key epochKey, packed packedDefinition) *Committee
 // FindDefinition returns a new copy of the definition of an epoch, or nil if the epoch is not registered.
 func (s *State) FindDefinition(name string, number uint64) *Committee {
 	key := epochKey{name, number}
-	if _, packed, isRegistered := s.epochs.findEpoch(key); isRegistered {
-		return s.buildCommittee(key, packed)
+	if _, packed, isRegistered := s.Epochs.findEpoch(key); isRegistered {
+		return s.Signers.buildCommittee(key, packed)
 	}
 	return nil
 }
@@ -40,8 +40,8 @@ func (c *change) addCommittee(committee *Committee) error {
 	}
 	key := epochKey{committee.Name, committee.Epoch}
 	earlier := c.newCommittees[key]
-	if _, packed, isRegistered := c.state.epochs.findEpoch(key); isRegistered {
-		earlier = c.state.buildCommittee(key, packed)
+	if _, packed, isRegistered := c.state.Epochs.findEpoch(key); isRegistered {
+		earlier = c.state.Signers.buildCommittee(key, packed)
 		if committee.Restored {
 			setMapEntry(&c.isRestored, key, true)
 		}
@@ -115,7 +115,7 @@ func compareDefinitions(committee, earlier *Committee) error {
 // target names. Both results are empty for an epoch that the change registers.
 func (c *change) getClosedRounds(target *Range) (logged, stored closedRounds, err error) {
 	key := epochKey{target.Committee, target.Epoch}
-	switch row, _, isRegistered := c.state.epochs.findEpoch(key); {
+	switch row, _, isRegistered := c.state.Epochs.findEpoch(key); {
 	case row != nil:
 		return row.closure.Value().logged, row.closure.Value().stored, nil
 	case isRegistered:

@@ -14,20 +14,24 @@ type LoggedEvidence struct {
 }
 
 // FindEvidence returns the proof against publicKey, or nil.
-func (s *State) FindEvidence(publicKey certificate.PublicKey) *LoggedEvidence {
-	return s.evidenceBySigner[publicKey]
+func (t *SignerTable) FindEvidence(publicKey certificate.PublicKey) *LoggedEvidence {
+	return t.evidenceBySigner[publicKey]
 }
 
 // ListEvidence returns one proof per accused signer, in log order.
-func (s *State) ListEvidence() []*LoggedEvidence { return slices.Clip(s.evidence) }
+func (t *SignerTable) ListEvidence() []*LoggedEvidence { return slices.Clip(t.evidence) }
+
+func (t *SignerTable) addEvidence(proof *certificate.Evidence) *LoggedEvidence {
+	logged := &LoggedEvidence{Evidence: *proof}
+	t.evidence = append(t.evidence, logged)
+	setMapEntry(&t.evidenceBySigner, proof.PublicKey, logged)
+	return logged
+}
 
 // applyEvidence also keeps a proof against an undeclared key: a restore can
 // import evidence before it replays the signer's declaration.
 func (s *State) applyEvidence(proof *certificate.Evidence) {
-	logged := &LoggedEvidence{Evidence: *proof}
-	s.evidence = append(s.evidence, logged)
-	setMapEntry(&s.evidenceBySigner, proof.PublicKey, logged)
-	barrier, selection := &pendingBarrier{evidence: logged}, s.selectSignersByKey(proof.PublicKey)
+	barrier, selection := &pendingBarrier{evidence: s.Signers.addEvidence(proof)}, s.selectSignersByKey(proof.PublicKey)
 	s.addAffectedSigners(barrier, &selection)
 	s.openBarrier(barrier)
 }

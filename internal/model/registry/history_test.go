@@ -73,8 +73,8 @@ func TestCompactedEpochsKeepTheirDefinitions(t *testing.T) {
 	log.State = loadSnapshot(t, log)
 
 	require.Equal(t, "epochs with a row", len(log.ListEpochs()), 0)
-	require.Equal(t, "numbers", log.ListEpochNumbers("eur"), slices.Sorted(slices.Values(numbers)))
-	require.Equal(t, "prunes", log.ListStoredPrunes(), []registry.PrunedRange{{LastID: 699, ThroughRound: registry.AllRounds}})
+	require.Equal(t, "numbers", log.Epochs.ListEpochNumbers("eur"), slices.Sorted(slices.Values(numbers)))
+	require.Equal(t, "prunes", log.Epochs.ListStoredPrunes(), []registry.PrunedRange{{LastID: 699, ThroughRound: registry.AllRounds}})
 	for _, committee := range committees {
 		epoch := log.FindEpoch("eur", committee.Epoch)
 		require.Equal(t, "members", listMemberIDs(epoch), committee.Members)
@@ -98,12 +98,12 @@ func TestFactsAboutCompactedEpochsOpenBarriersWithoutGroups(t *testing.T) {
 	compacted := log.FindEpoch("eur", 1)
 	log.AppendEntry(registry.Entry{Evidence: []certificate.Evidence{buildEvidence(registrytest.Mesh, "a", 0), buildEvidence(registrytest.Mesh, "c", 0)}})
 	log.Apply(declareParent("b", "host"), &registry.Update{Restores: []registry.Restore{{ID: 1, Group: eur.Stripes[0]}}})
-	require.Equal(t, "barriers", log.GetPendingBarriers(),
+	require.Equal(t, "barriers", log.Barriers.List(),
 		[]registry.Barrier{buildBarrier(2, 6), buildBarrier(3, 6, usd), buildBarrier(4, 7), buildBarrier(5, 8)})
 	log.CompleteBarriers()
 	require.Equal(t, "Quarantined", compacted.Quarantined, bitset.Only(0)|bitset.Only(2))
 	require.Equal(t, "committees of c", log.ListCommitteesOfSigners(registrytest.DerivePublicKey("c")), []string{"eur", "usd"})
-	require.Equal(t, "usage", log.GetGroupUsage(eur.Stripes[0]), registry.GroupUsage{EpochCount: 1})
+	require.Equal(t, "usage", log.Groups.GetUsage(eur.Stripes[0]), registry.GroupUsage{EpochCount: 1})
 }
 
 func TestHeldEpochFollowsTheLogAfterItsEviction(t *testing.T) {
@@ -116,12 +116,12 @@ func TestHeldEpochFollowsTheLogAfterItsEviction(t *testing.T) {
 	log.ListEpochs()
 	runtime.GC()
 	require.Equal(t, "eur is cached", log.FindEpoch("eur", 1) == eur, false)
-	require.Equal(t, "weight", log.Resolve(eur).SelectIndependent(0b111).Count(), 3)
+	require.Equal(t, "weight", log.Signers.Resolve(eur).SelectIndependent(0b111).Count(), 3)
 
 	log.AppendEntry(registry.Entry{Evidence: []certificate.Evidence{buildEvidence(registrytest.Mesh, "a", 0)}})
 	log.Apply(declareParent("b", "c"), buildPrune("eur", 1))
 	require.Equal(t, "Accused", eur.Accused, bitset.Only(0))
-	require.Equal(t, "weight", log.Resolve(eur).SelectIndependent(0b111).Count(), 2)
+	require.Equal(t, "weight", log.Signers.Resolve(eur).SelectIndependent(0b111).Count(), 2)
 	require.Equal(t, "Version", eur.Version, log.Size())
 	require.Equal(t, "IsPruned", eur.IsPruned(7), true)
 }
@@ -132,7 +132,7 @@ func TestCurrentPlacementsAreTheTwoHighestUnsealedEpochs(t *testing.T) {
 		log.Apply(&registry.Update{Committees: []registry.Committee{{Name: "eur", Epoch: number, Threshold: 1, Members: []string{"a"}}}})
 	}
 	listCurrent := func(firstID uint32) (numbers []uint64) {
-		for _, placement := range log.GetCurrentPlacements(firstID) {
+		for _, placement := range log.Epochs.GetCurrentPlacements(firstID) {
 			numbers = append(numbers, placement.Epoch)
 		}
 		return numbers
@@ -160,20 +160,20 @@ func appendRandomEntry(log *registrytest.Log, random *rand.Rand) {
 	if random.IntN(20) == 0 {
 		entry.Evidence = append(entry.Evidence, buildEvidence(registrytest.Mesh, signer, 0))
 	}
-	if pending := log.GetPendingBarriers(); len(pending) > 0 && random.IntN(2) == 0 {
+	if pending := log.Barriers.List(); len(pending) > 0 && random.IntN(2) == 0 {
 		entry.Markers = append(entry.Markers, pending[random.IntN(len(pending))].ID)
 	}
 	log.AppendEntry(entry)
 }
 
 func describeEpochs(state *registry.State) (descriptions []string) {
-	for _, name := range state.ListCommittees() {
-		for _, number := range state.ListEpochNumbers(name) {
+	for _, name := range state.Epochs.ListCommittees() {
+		for _, number := range state.Epochs.ListEpochNumbers(name) {
 			epoch := *state.FindEpoch(name, number)
 			if epoch.ID == registry.CompactedEpochID {
 				epoch.Version = 0
 			}
-			counted := state.Resolve(state.FindEpoch(name, number)).SelectIndependent(bitset.Only(len(epoch.Members)) - 1)
+			counted := state.Signers.Resolve(state.FindEpoch(name, number)).SelectIndependent(bitset.Only(len(epoch.Members)) - 1)
 			descriptions = append(descriptions, fmt.Sprint(epoch.ID, name, number, listMemberIDs(&epoch), epoch.Stripes, epoch.Version,
 				epoch.Accused, epoch.Quarantined, epoch.Revoked, epoch.StoredRevoked, epoch.RestoredGroups, epoch.IsSealed(4), epoch.IsPruned(4), counted))
 		}
@@ -193,9 +193,9 @@ func TestSnapshotsEqualAReplay(t *testing.T) {
 			}
 			require.Equal(t, "snapshot", restarted.AppendSnapshot(nil), log.AppendSnapshot(nil))
 			require.Equal(t, "epochs", describeEpochs(restarted), describeEpochs(log.State))
-			require.Equal(t, "barriers", fmt.Sprint(restarted.GetPendingBarriers()), fmt.Sprint(log.GetPendingBarriers()))
-			require.Equal(t, "prunes", restarted.ListStoredPrunes(), log.ListStoredPrunes())
-			require.Equal(t, "node-3 is revoked", restarted.IsNodeRevoked(3), log.IsNodeRevoked(3))
+			require.Equal(t, "barriers", fmt.Sprint(restarted.Barriers.List()), fmt.Sprint(log.Barriers.List()))
+			require.Equal(t, "prunes", restarted.Epochs.ListStoredPrunes(), log.Epochs.ListStoredPrunes())
+			require.Equal(t, "node-3 is revoked", restarted.Identities.IsNodeRevoked(3), log.Identities.IsNodeRevoked(3))
 		}
 	}
 }

@@ -46,13 +46,13 @@ func (m *membershipIndex) addMembers(committee committeeIndex, added, previous p
 }
 
 // rebuildIfDoubled drops the memberships of compacted epochs, at a constant cost per addition.
-func (m *membershipIndex) rebuildIfDoubled(epochs *epochTable) {
+func (m *membershipIndex) rebuildIfDoubled(epochs *EpochTable) {
 	if len(m.memberships) > 2*m.rebuiltCount {
 		m.rebuild(epochs)
 	}
 }
 
-func (m *membershipIndex) rebuild(epochs *epochTable) {
+func (m *membershipIndex) rebuild(epochs *EpochTable) {
 	*m = membershipIndex{}
 	for index := range epochs.committees {
 		var previous packedDefinition
@@ -84,15 +84,15 @@ func (s nodeSet) contains(node lineage.Node) bool { return bitset.Contains(s, in
 
 // signerSelection finds the epochs that have a member in a set of lineage nodes.
 type signerSelection struct {
-	epochs *epochTable
+	epochs *EpochTable
 	// committees has, in ascending order, those that may have such an epoch. It is empty
 	// if none of the nodes was ever a member, and otherwise ends with compactedCommittees.
 	committees []committeeIndex
 	contains   func(lineage.Node) bool
 }
 
-func (s *State) selectSigners(nodes []lineage.Node) signerSelection {
-	selection := signerSelection{epochs: &s.epochs, contains: func(node lineage.Node) bool { return slices.Contains(nodes, node) }}
+func (t *EpochTable) selectSigners(nodes []lineage.Node) signerSelection {
+	selection := signerSelection{epochs: t, contains: func(node lineage.Node) bool { return slices.Contains(nodes, node) }}
 	if len(nodes) > 1 {
 		var selected nodeSet
 		for _, node := range nodes {
@@ -100,11 +100,11 @@ func (s *State) selectSigners(nodes []lineage.Node) signerSelection {
 		}
 		selection.contains = selected.contains
 	}
-	if slices.ContainsFunc(nodes, s.everMembers.contains) {
+	if slices.ContainsFunc(nodes, t.everMembers.contains) {
 		selection.committees = append(selection.committees, compactedCommittees)
 	}
 	for _, node := range nodes {
-		selection.committees = s.memberships.appendCommittees(selection.committees, node)
+		selection.committees = t.memberships.appendCommittees(selection.committees, node)
 	}
 	slices.Sort(selection.committees)
 	selection.committees = slices.Compact(selection.committees)
@@ -114,11 +114,11 @@ func (s *State) selectSigners(nodes []lineage.Node) signerSelection {
 func (s *State) selectSignersByKey(publicKeys ...certificate.PublicKey) signerSelection {
 	var nodes []lineage.Node
 	for _, publicKey := range publicKeys {
-		if node, found := s.graph.FindSigner(publicKey); found {
+		if node, found := s.Signers.graph.FindSigner(publicKey); found {
 			nodes = append(nodes, node)
 		}
 	}
-	return s.selectSigners(nodes)
+	return s.Epochs.selectSigners(nodes)
 }
 
 func (s *signerSelection) matchesDefinition(packed packedDefinition) bool {
@@ -144,4 +144,17 @@ func (s *signerSelection) visitRows(visit func(*epochRow)) {
 			}
 		}
 	}
+}
+
+// addDefinition indexes the members of a new epoch of committee, and packs its definition.
+func (t *EpochTable) addDefinition(committee committeeIndex, d definition) packedDefinition {
+	added, latest := d.pack(), t.findLatestDefinition(committee)
+	if added == latest {
+		return latest // shares the memory
+	}
+	for _, node := range d.getMembers() {
+		t.everMembers.add(node)
+	}
+	t.memberships.addMembers(committee, added, latest)
+	return added
 }

@@ -34,13 +34,13 @@ func (s *State) PreviewUpdate(update *Update) (*Preview, error) {
 	if err != nil {
 		return nil, err
 	}
-	preview := &Preview{Remainder: c.facts, Lineage: s.graph.Clone(), revokedLineage: slices.Clone(s.revokedLineage)}
+	preview := &Preview{Remainder: c.facts, Lineage: s.Signers.graph.Clone(), revokedLineage: slices.Clone(s.Signers.revokedLineage)}
 	c.lineage.applyTo(preview.Lineage)
 	preview.Remainder.Lineage = c.lineage.buildDeclarations(preview.Lineage)
 
 	var affected []*epochRow
 	revoked := preview.revokedLineage.addChange(c, preview.Lineage, s.Size()+1)
-	below := s.selectSigners(append(revoked, s.listNodesBelow(c.lineage.lateEdges)...))
+	below := s.Epochs.selectSigners(append(revoked, s.Signers.listNodesBelow(c.lineage.lateEdges)...))
 	below.visitRows(func(row *epochRow) {
 		if !row.isSealed() {
 			affected = append(affected, row)
@@ -48,7 +48,7 @@ func (s *State) PreviewUpdate(update *Update) (*Preview, error) {
 	})
 	slices.SortFunc(affected, func(a, b *epochRow) int { return cmp.Compare(a.id, b.id) })
 	for _, row := range affected {
-		preview.Reweighted = append(preview.Reweighted, *s.buildCommittee(s.epochs.getKey(row), row.definition))
+		preview.Reweighted = append(preview.Reweighted, *s.Signers.buildCommittee(s.Epochs.getKey(row), row.definition))
 	}
 	return preview, nil
 }

@@ -13,14 +13,14 @@ type Resolution struct {
 
 // StartResolution returns nil if Resolve(epoch) is now immediate. Otherwise it returns the same
 // Resolution until that is finished, or until an ancestor of a member gets a new parent.
-func (s *State) StartResolution(epoch *Epoch) *Resolution {
+func (t *SignerTable) StartResolution(epoch *Epoch) *Resolution {
 	if epoch.relations != nil {
 		return nil
 	}
 	if epoch.resolution == nil {
 		var nodes [certificate.MaxMembers]lineage.Node
 		var traversal *lineage.Traversal
-		if epoch.relations, traversal = s.graph.StartRelate(s.appendMemberNodes(nodes[:0], epoch)); traversal != nil {
+		if epoch.relations, traversal = t.graph.StartRelate(t.appendMemberNodes(nodes[:0], epoch)); traversal != nil {
 			epoch.resolution = &Resolution{traversal, epoch}
 		}
 	}
@@ -28,8 +28,8 @@ func (s *State) StartResolution(epoch *Epoch) *Resolution {
 }
 
 // FinishResolution takes the result of a Resolution that has run, unless a new parent has made it obsolete.
-func (s *State) FinishResolution(finished *Resolution) {
+func (t *SignerTable) FinishResolution(finished *Resolution) {
 	if epoch := finished.epoch; epoch.resolution == finished {
-		epoch.relations, epoch.resolution = s.graph.FinishRelate(finished.Traversal), nil
+		epoch.relations, epoch.resolution = t.graph.FinishRelate(finished.Traversal), nil
 	}
 }

@@ -74,28 +74,28 @@ func (u *unknownEpochs) mayInclude(committee committeeIndex, number uint64) bool
 }
 
 // MayLackEpochs reports whether a rollback may have erased epochs of which nothing is left.
-func (s *State) MayLackEpochs() bool { return s.unknownEpochs.arePossible }
+func (t *EpochTable) MayLackEpochs() bool { return t.unknownEpochs.arePossible }
 
 // MayHaveLostEpoch reports whether an unregistered epoch may have been in use before a rollback.
 // An epoch that was registered after the restore vouches for its own number and all higher ones.
 func (s *State) MayHaveLostEpoch(name string, number uint64) bool {
-	if !s.mayIncludeEpoch(name, number) {
+	if !s.Epochs.mayIncludeEpoch(name, number) {
 		return false
 	}
 	unused, hasUnused := s.FindUnusedEpoch(name)
 	return !hasUnused || number < unused || number-unused >= unusedEpochCount
 }
 
-func (s *State) mayIncludeEpoch(name string, number uint64) bool {
-	committee, isKnown := s.epochs.byName[name]
-	return s.unknownEpochs.arePossible && (!isKnown || s.unknownEpochs.mayInclude(committee, number))
+func (t *EpochTable) mayIncludeEpoch(name string, number uint64) bool {
+	committee, isKnown := t.byName[name]
+	return t.unknownEpochs.arePossible && (!isKnown || t.unknownEpochs.mayInclude(committee, number))
 }
 
 // FindUnusedEpoch returns a number above all of the committee's epochs that no rollback has erased, unless there is none.
 func (s *State) FindUnusedEpoch(name string) (number uint64, isFound bool) {
-	highest, step := slices.Max(append(s.ListEpochNumbers(name), 0)), uint64(1)
-	if s.mayIncludeEpoch(name, highest) {
-		step = GetUnusedEpoch(s.GetRestoreID(topology.RegistryGroup))
+	highest, step := slices.Max(append(s.Epochs.ListEpochNumbers(name), 0)), uint64(1)
+	if s.Epochs.mayIncludeEpoch(name, highest) {
+		step = GetUnusedEpoch(s.Groups.GetRestoreID(topology.RegistryGroup))
 		if highest < step {
 			return step, true
 		}
@@ -104,24 +104,16 @@ func (s *State) FindUnusedEpoch(name string) (number uint64, isFound bool) {
 	return number, carry == 0
 }
 
-// GetHighestRestoreID returns the highest ID among all groups' restores, or 0.
-func (s *State) GetHighestRestoreID() (id uint64) {
-	for index := range s.groups {
-		id = max(id, s.groups[index].restoreID)
-	}
-	return id
-}
-
 // addReusedEpoch notes an existing epoch that the update both registers as restored and seals.
 func (c *change) addReusedEpoch(key epochKey) {
-	if row, _, _ := c.state.epochs.findEpoch(key); row != nil && row.closure.Value().restoredGroups != row.stripes {
+	if row, _, _ := c.state.Epochs.findEpoch(key); row != nil && row.closure.Value().restoredGroups != row.stripes {
 		c.reusedEpochs, c.status = append(c.reusedEpochs, key), UpdateNew
 	}
 }
 
 // markRestored records that every stripe of the epoch may have lost records.
 func (s *State) markRestored(key epochKey) {
-	row, _, _ := s.epochs.findEpoch(key)
+	row, _, _ := s.Epochs.findEpoch(key)
 	next := row.closure.Value()
 	next.restoredGroups, row.version = row.stripes, s.Size()
 	s.setClosure(row, next)
@@ -133,8 +125,8 @@ func (s *State) BuildReuseSeal(epochs []Committee) *Update {
 	update := new(Update)
 	for _, epoch := range epochs {
 		key := epochKey{epoch.Name, epoch.Epoch}
-		if row, definition, _ := s.epochs.findEpoch(key); row != nil && row.closure.Value().restoredGroups != row.stripes {
-			committee := s.buildCommittee(key, definition)
+		if row, definition, _ := s.Epochs.findEpoch(key); row != nil && row.closure.Value().restoredGroups != row.stripes {
+			committee := s.Signers.buildCommittee(key, definition)
 			committee.Restored = true
 			update.Committees = append(update.Committees, *committee)
 			update.Seals = append(update.Seals, Range{Committee: key.name, Epoch: key.number, ThroughRound: AllRounds})

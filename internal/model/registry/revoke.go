@@ -83,40 +83,40 @@ func (c *change) addRevokedSigner(id *string) error {
 	if !found {
 		return cmp.Or(certificate.ValidateName("signer", *id), fmt.Errorf("signer %q is not declared in the lineage", *id))
 	}
-	revocation := c.state.GetLineageRevocation(node)
+	revocation := c.state.Signers.GetLineageRevocation(node)
 	addFact(c, &c.facts.RevokedSigners, *id, getFactStatus(revocation.IsLogged(), revocation.Stored))
 	return nil
 }
 
 // applyRevokedSigners must follow the lineage of c, which may declare the IDs or extend their descendants.
 func (s *State) applyRevokedSigners(barrier *pendingBarrier, c *change) {
-	affected := s.revokedLineage.addChange(c, &s.graph, s.Size())
-	selection := s.selectSigners(affected)
+	affected := s.Signers.revokedLineage.addChange(c, &s.Signers.graph, s.Size())
+	selection := s.Epochs.selectSigners(affected)
 	s.addAffectedSigners(barrier, &selection)
-	barrier.revokedLineage = slices.DeleteFunc(affected, func(node lineage.Node) bool { return s.revokedLineage[node].Stored })
+	barrier.revokedLineage = slices.DeleteFunc(affected, func(node lineage.Node) bool { return s.Signers.revokedLineage[node].Stored })
 }
 
 // storeRevokedLineage looks the committees up again, because a signer may have joined one while the barrier was pending.
 func (s *State) storeRevokedLineage(nodes []lineage.Node) {
 	for _, node := range nodes {
-		s.revokedLineage[node].Stored = true
+		s.Signers.revokedLineage[node].Stored = true
 	}
-	for _, committee := range s.selectSigners(nodes).committees {
+	for _, committee := range s.Epochs.selectSigners(nodes).committees {
 		s.views.markStale(committee)
 	}
 }
 
 // GetLineageRevocation returns the zero value unless the log revokes node or one of its ancestors.
-func (s *State) GetLineageRevocation(node lineage.Node) LineageRevocation {
-	return s.revokedLineage.getRevocation(node)
+func (t *SignerTable) GetLineageRevocation(node lineage.Node) LineageRevocation {
+	return t.revokedLineage.getRevocation(node)
 }
 
 // GetLineageRevocations iterates, in ascending order from first, over the revoked signers and the other nodes that an update has named.
-func (s *State) GetLineageRevocations(first lineage.Node) iter.Seq2[lineage.Node, LineageRevocation] {
+func (t *SignerTable) GetLineageRevocations(first lineage.Node) iter.Seq2[lineage.Node, LineageRevocation] {
 	return func(yield func(lineage.Node, LineageRevocation) bool) {
-		for node := first; int(node) < len(s.revokedLineage); node++ {
-			revocation := s.revokedLineage[node]
-			if _, isSigner := s.graph.GetPublicKey(node); revocation.IsLogged() && (isSigner || revocation.Cause == node) && !yield(node, revocation) {
+		for node := first; int(node) < len(t.revokedLineage); node++ {
+			revocation := t.revokedLineage[node]
+			if _, isSigner := t.graph.GetPublicKey(node); revocation.IsLogged() && (isSigner || revocation.Cause == node) && !yield(node, revocation) {
 				return
 			}
 		}
@@ -124,17 +124,17 @@ func (s *State) GetLineageRevocations(first lineage.Node) iter.Seq2[lineage.Node
 }
 
 // SelectRevokedAt returns the members of epoch that the first logSize entries revoke.
-func (s *State) SelectRevokedAt(epoch *Epoch, logSize uint64) bitset.Set {
-	return s.selectRevokedMembers(epoch, func(revocation LineageRevocation) bool { return revocation.LogSize <= logSize })
+func (t *SignerTable) SelectRevokedAt(epoch *Epoch, logSize uint64) bitset.Set {
+	return t.selectRevokedMembers(epoch, func(revocation LineageRevocation) bool { return revocation.LogSize <= logSize })
 }
 
-func (s *State) selectRevokedMembers(epoch *Epoch, matches func(LineageRevocation) bool) (members bitset.Set) {
-	if len(s.revokedLineage) == 0 {
+func (t *SignerTable) selectRevokedMembers(epoch *Epoch, matches func(LineageRevocation) bool) (members bitset.Set) {
+	if len(t.revokedLineage) == 0 {
 		return 0
 	}
 	d := epoch.definition.unpack()
 	for index, node := range d.getMembers() {
-		if revocation := s.GetLineageRevocation(node); revocation.IsLogged() && matches(revocation) {
+		if revocation := t.GetLineageRevocation(node); revocation.IsLogged() && matches(revocation) {
 			members |= bitset.Only(index)
 		}
 	}

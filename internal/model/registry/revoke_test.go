@@ -30,7 +30,7 @@ func TestRevocationIsStoredAtItsMarker(t *testing.T) {
 	require.Equal(t, "status", log.GetStatus(buildRevoke("c")), registry.UpdateStored)
 	require.Equal(t, "StoredRevoked", []bitset.Set{eur.StoredRevoked, usd.StoredRevoked, later.StoredRevoked}, []bitset.Set{0b100, 0b001, 0b010})
 	require.Equal(t, "Version", []uint64{eur.Version, usd.Version, gbp.Version}, []uint64{4, 4, 3})
-	require.Equal(t, "revoked at sizes 3 and 4", []bitset.Set{log.SelectRevokedAt(eur, 3), log.SelectRevokedAt(eur, 4)}, []bitset.Set{0, 0b100})
+	require.Equal(t, "revoked at sizes 3 and 4", []bitset.Set{log.Signers.SelectRevokedAt(eur, 3), log.Signers.SelectRevokedAt(eur, 4)}, []bitset.Set{0, 0b100})
 }
 
 func TestRevocationOfAnAncestorReachesPresentAndFutureDescendants(t *testing.T) {
@@ -54,7 +54,7 @@ func TestRevocationOfAnAncestorReachesPresentAndFutureDescendants(t *testing.T) 
 	require.Equal(t, "StoredRevoked", []bitset.Set{eur.StoredRevoked, usd.StoredRevoked, gbp.StoredRevoked}, []bitset.Set{0b001, 0, 0b010})
 
 	var listed []string
-	for node, revocation := range log.GetLineageRevocations(0) {
+	for node, revocation := range log.Signers.GetLineageRevocations(0) {
 		listed = append(listed, log.Lineage().GetID(node)+" by "+log.Lineage().GetID(revocation.Cause))
 	}
 	require.Equal(t, "revocations", listed, []string{"a by machine", "g by machine", "machine by machine", "new by machine"})
@@ -147,14 +147,14 @@ func drawLineageUpdate(random *rand.Rand) *registry.Update {
 func checkRevokedMembers(t *testing.T, log *registrytest.Log, epoch *registry.Epoch, logged revocationModel) {
 	t.Helper()
 	stored := slices.DeleteFunc(slices.Clone(logged), func(update *registry.Update) bool { return log.GetStatus(update) != registry.UpdateStored })
-	barriers := log.GetPendingBarriers()
+	barriers := log.Barriers.List()
 	for index, member := range epoch.Members {
 		require.Equal(t, member.ID+" is revoked", epoch.Revoked.Has(index), logged.isRevoked(member.ID))
 		if stored.isRevoked(member.ID) && len(barriers) == 0 && !epoch.StoredRevoked.Has(index) {
 			t.Fatalf("the revocation of %s is pending without a barrier", member.ID)
 		}
 		node, _ := log.Lineage().FindNode(member.ID)
-		if log.GetLineageRevocation(node).LogSize == log.Size() && epoch.ID != registry.CompactedEpochID {
+		if log.Signers.GetLineageRevocation(node).LogSize == log.Size() && epoch.ID != registry.CompactedEpochID {
 			require.Equal(t, "Version", epoch.Version, log.Size())
 			require.Equal(t, "stored without a marker", epoch.StoredRevoked.Has(index), false)
 			require.Equal(t, "the barrier has the epoch's group", slices.Contains(barriers[len(barriers)-1].Groups, epoch.Stripes[0]), true)
@@ -177,13 +177,13 @@ func TestRandomRevocationsMatchAReferenceAndSnapshots(t *testing.T) {
 			require.NoError(t, err)
 			log.Apply(update)
 			logged = append(logged, update)
-			for node, revocation := range log.GetLineageRevocations(0) {
+			for node, revocation := range log.Signers.GetLineageRevocations(0) {
 				require.Equal(t, "previewed cause", preview.GetLineageRevocation(node).Cause, revocation.Cause)
 			}
 			for number := range uint64(4) {
 				checkRevokedMembers(t, log, log.FindEpoch("eur", number), logged)
 			}
-			if pending := log.GetPendingBarriers(); len(pending) > 0 && random.IntN(2) == 0 {
+			if pending := log.Barriers.List(); len(pending) > 0 && random.IntN(2) == 0 {
 				log.AppendEntry(registry.Entry{Markers: []uint64{pending[random.IntN(len(pending))].ID}})
 			}
 			for _, entry := range log.Entries[restarted.Size():] {

@@ -48,56 +48,42 @@ func (c *change) addRollbackFacts(facts *RollbackFacts) error {
 	if facts.NextEpochID > MaxNextEpochID {
 		return fmt.Errorf("nextEpochID is %d, expected at most %d", facts.NextEpochID, MaxNextEpochID)
 	}
-	logged, added := &c.state.rollback, &c.facts.Rollback
+	logged, added := &c.state.LostUpdates, &c.facts.Rollback
 	if facts.NextEpochID > c.state.EpochCount() {
 		added.NextEpochID, c.status = facts.NextEpochID, UpdateNew
 	}
 	for _, hash := range facts.LostUpdates {
-		if !slices.Contains(logged.lostUpdates, hash) {
+		if !slices.Contains(logged.lost, hash) {
 			addFact(c, &added.LostUpdates, hash, UpdateNew)
 		}
 	}
 	for _, hash := range facts.ResolvedUpdates {
-		if !slices.Contains(logged.resolvedUpdates, hash) {
+		if !slices.Contains(logged.resolved, hash) {
 			addFact(c, &added.ResolvedUpdates, hash, UpdateNew)
 		}
 	}
 	return nil
 }
 
-// rollbackHistory is the part of a State that follows from RollbackFacts.
-type rollbackHistory struct {
-	// skippedIDs is in ascending order.
-	skippedIDs                   []idRange
-	lostUpdates, resolvedUpdates []UpdateHash
-}
-
 // idRange is count consecutive epoch IDs.
 type idRange struct{ first, count uint32 }
 
-func (h *rollbackHistory) Code(c *codec.Coder) {
-	codec.Slice(c, &h.skippedIDs, func(skipped *idRange, c *codec.Coder) {
-		codec.Uint(c, &skipped.first)
-		codec.Uint(c, &skipped.count)
-	})
-	codeUpdateHashes(c, &h.lostUpdates)
-	codeUpdateHashes(c, &h.resolvedUpdates)
+func (r *idRange) Code(c *codec.Coder) {
+	codec.Uint(c, &r.first)
+	codec.Uint(c, &r.count)
 }
 
-// applyRollbackFacts leaves the skipped IDs without rows, like those of compacted epochs.
-func (s *State) applyRollbackFacts(facts *RollbackFacts) {
-	h := &s.rollback
-	if first := s.epochs.count; facts.NextEpochID > first {
-		h.skippedIDs, s.epochs.count = append(h.skippedIDs, idRange{first, facts.NextEpochID - first}), facts.NextEpochID
+// skipIDsBelow leaves the unassigned IDs below nextID without rows, like those of compacted epochs.
+func (t *EpochTable) skipIDsBelow(nextID uint32) {
+	if nextID > t.count {
+		t.skippedIDs, t.count = append(t.skippedIDs, idRange{t.count, nextID - t.count}), nextID
 	}
-	h.lostUpdates = append(h.lostUpdates, facts.LostUpdates...)
-	h.resolvedUpdates = append(h.resolvedUpdates, facts.ResolvedUpdates...)
 }
 
 // CountEpochsBelow returns the number of registered epochs with a lower ID than id, which is at most EpochCount.
-func (s *State) CountEpochsBelow(id uint32) uint32 {
+func (t *EpochTable) CountEpochsBelow(id uint32) uint32 {
 	count := id
-	for _, skipped := range s.rollback.skippedIDs {
+	for _, skipped := range t.skippedIDs {
 		if skipped.first < id {
 			count -= min(skipped.count, id-skipped.first)
 		}
@@ -106,12 +92,12 @@ func (s *State) CountEpochsBelow(id uint32) uint32 {
 }
 
 // CountRegisteredEpochs is EpochCount without the skipped IDs.
-func (s *State) CountRegisteredEpochs() uint32 { return s.CountEpochsBelow(s.EpochCount()) }
+func (t *EpochTable) CountRegisteredEpochs() uint32 { return t.CountEpochsBelow(t.count) }
 
 // FindEpochID returns the ID of the epoch that was registered after offset others, or EpochCount if there is none.
-func (s *State) FindEpochID(offset uint32) uint32 {
-	id := min(offset, s.CountRegisteredEpochs())
-	for _, skipped := range s.rollback.skippedIDs {
+func (t *EpochTable) FindEpochID(offset uint32) uint32 {
+	id := min(offset, t.CountRegisteredEpochs())
+	for _, skipped := range t.skippedIDs {
 		if skipped.first <= id {
 			id += skipped.count
 		}
@@ -121,13 +107,13 @@ func (s *State) FindEpochID(offset uint32) uint32 {
 
 // appendCompactedRanges appends the IDs from first to end-1, which have no rows, except the skipped
 // ones. Records under those are the only trace of an erased epoch's acceptances, so they are kept.
-func (h *rollbackHistory) appendCompactedRanges(ranges []PrunedRange, first, end uint32) []PrunedRange {
+func (t *EpochTable) appendCompactedRanges(ranges []PrunedRange, first, end uint32) []PrunedRange {
 	appendRange := func(end uint32) {
 		if first < end {
 			ranges = append(ranges, PrunedRange{FirstID: first, LastID: end - 1, ThroughRound: AllRounds})
 		}
 	}
-	for _, skipped := range h.skippedIDs {
+	for _, skipped := range t.skippedIDs {
 		if first <= skipped.first && skipped.first < end {
 			appendRange(skipped.first)
 			first = skipped.first + skipped.count
@@ -137,14 +123,21 @@ func (h *rollbackHistory) appendCompactedRanges(ranges []PrunedRange, first, end
 	return ranges
 }
 
-// IsUpdateResolved reports whether the facts of a lost update have been repeated.
-func (s *State) IsUpdateResolved(hash UpdateHash) bool {
-	return slices.Contains(s.rollback.resolvedUpdates, hash)
+// LostUpdates has the updates that rollbacks have erased.
+type LostUpdates struct{ lost, resolved []UpdateHash }
+
+func (u *LostUpdates) addFacts(facts *RollbackFacts) {
+	u.lost, u.resolved = append(u.lost, facts.LostUpdates...), append(u.resolved, facts.ResolvedUpdates...)
 }
 
-// ListUnresolvedUpdates returns, sorted, the lost updates that are not resolved.
-func (s *State) ListUnresolvedUpdates() []UpdateHash {
-	hashes := slices.DeleteFunc(slices.Clone(s.rollback.lostUpdates), s.IsUpdateResolved)
+// IsResolved reports whether the facts of a lost update have been repeated.
+func (u *LostUpdates) IsResolved(hash UpdateHash) bool {
+	return slices.Contains(u.resolved, hash)
+}
+
+// ListUnresolved returns, sorted, the lost updates that are not resolved.
+func (u *LostUpdates) ListUnresolved() []UpdateHash {
+	hashes := slices.DeleteFunc(slices.Clone(u.lost), u.IsResolved)
 	slices.SortFunc(hashes, func(a, b UpdateHash) int { return bytes.Compare(a[:], b[:]) })
 	return slices.Compact(hashes)
 }

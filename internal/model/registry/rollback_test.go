@@ -31,12 +31,12 @@ func TestSkippedEpochIDsAreNeitherCountedNorPruned(t *testing.T) {
 	registerEpoch(2)
 	skipIDs(30)
 	for offset, id := range []uint32{0, 20, 21, 30} {
-		require.Equal(t, "ID", log.FindEpochID(uint32(offset)), id)
-		require.Equal(t, "offset", log.CountEpochsBelow(id), uint32(offset))
+		require.Equal(t, "ID", log.Epochs.FindEpochID(uint32(offset)), id)
+		require.Equal(t, "offset", log.Epochs.CountEpochsBelow(id), uint32(offset))
 	}
 	log.Apply(buildPrune("eur", 0), buildPrune("eur", 1), buildPrune("eur", 2))
 	log.CompleteBarriers()
-	require.Equal(t, "pruned ranges", fmt.Sprint(log.ListStoredPrunes()), fmt.Sprintf("[{0 0 %d} {20 21 %[1]d}]", registry.AllRounds))
+	require.Equal(t, "pruned ranges", fmt.Sprint(log.Epochs.ListStoredPrunes()), fmt.Sprintf("[{0 0 %d} {20 21 %[1]d}]", registry.AllRounds))
 	if _, err := log.CheckUpdate(&registry.Update{Rollback: registry.RollbackFacts{NextEpochID: registry.MaxNextEpochID + 1}}); err == nil {
 		t.Fatal("a NextEpochID above the maximum is valid, expected an error")
 	}

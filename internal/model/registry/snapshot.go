@@ -26,7 +26,7 @@ func LoadSnapshot(genesis Genesis, data []byte) (*State, error) {
 	if err := codec.Decode(data, (*snapshot)(s)); err != nil {
 		return nil, fmt.Errorf("registry snapshot: %w", err)
 	}
-	s.memberships.rebuild(&s.epochs)
+	s.Epochs.memberships.rebuild(&s.Epochs)
 	return s, nil
 }
 
@@ -36,7 +36,7 @@ type snapshot State
 func (p *snapshot) Code(c *codec.Coder) {
 	s := (*State)(p)
 	version, genesisHead := snapshotFormatVersion, s.genesisHead
-	if len(s.revokedLineage) > 0 {
+	if len(s.Signers.revokedLineage) > 0 {
 		version = revokedLineageSnapshotVersion
 	}
 	codec.Uint(c, &version)
@@ -57,25 +57,27 @@ func (p *snapshot) Code(c *codec.Coder) {
 		c.Bool(&update.IsValid)
 	})
 	s.authorityChain.Code(c)
-	s.graph.Code(c)
-	codec.Slice(c, &s.groups, (*group).Code)
-	s.epochs.Code(c)
-	codeOwnedBytes(c, (*[]byte)(&s.everMembers))
-	codec.Uint(c, &s.pruneVersion)
+	s.Signers.graph.Code(c)
+	codec.Slice(c, &s.Groups.groups, (*group).Code)
+	s.Epochs.codeRows(c)
+	codeOwnedBytes(c, (*[]byte)(&s.Epochs.everMembers))
+	codec.Uint(c, &s.Epochs.pruneVersion)
 	codec.Uint(c, &s.compactedEpoch.Version)
-	s.unknownEpochs.Code(c)
-	s.rollback.Code(c)
+	s.Epochs.unknownEpochs.Code(c)
+	codec.Slice(c, &s.Epochs.skippedIDs, (*idRange).Code)
+	codeUpdateHashes(c, &s.LostUpdates.lost)
+	codeUpdateHashes(c, &s.LostUpdates.resolved)
 	s.suspension.Code(c)
 	if c.IsDecoding() {
 		s.suspension = newSuspensionState(s.suspension.Suspension)
 	}
-	s.codeEvidence(c)
-	s.codeRevocations(c)
-	codec.Uint(c, &s.lastBarrierID)
-	codePointers(c, &s.barriers, func(barrier *pendingBarrier) { s.codeBarrier(barrier, c) })
+	s.Signers.codeEvidence(c)
+	s.Identities.codeRevocations(c)
+	codec.Uint(c, &s.Barriers.lastID)
+	codePointers(c, &s.Barriers.pending, func(barrier *pendingBarrier) { s.Barriers.codeBarrier(barrier, &s.Signers, c) })
 	if version == revokedLineageSnapshotVersion {
-		codec.Slice(c, (*[]LineageRevocation)(&s.revokedLineage), (*LineageRevocation).Code)
-		for _, barrier := range s.barriers {
+		codec.Slice(c, (*[]LineageRevocation)(&s.Signers.revokedLineage), (*LineageRevocation).Code)
+		for _, barrier := range s.Barriers.pending {
 			codeIntegers(c, &barrier.revokedLineage)
 		}
 	}
@@ -90,27 +92,27 @@ func codePointers[T any](c *codec.Coder, values *[]*T, codeValue func(*T)) {
 	})
 }
 
-func (s *State) codeEvidence(c *codec.Coder) {
-	codePointers(c, &s.evidence, func(logged *LoggedEvidence) {
+func (t *SignerTable) codeEvidence(c *codec.Coder) {
+	codePointers(c, &t.evidence, func(logged *LoggedEvidence) {
 		codec.Evidence(&logged.Evidence, c)
 		c.Bool(&logged.Stored)
 		if c.IsDecoding() {
-			setMapEntry(&s.evidenceBySigner, logged.PublicKey, logged)
+			setMapEntry(&t.evidenceBySigner, logged.PublicKey, logged)
 		}
 	})
 }
 
-func (s *State) codeRevocations(c *codec.Coder) {
-	names := s.revocations
+func (r *IdentityRevocations) codeRevocations(c *codec.Coder) {
+	names := r.names
 	codeStrings(c, &names)
 	if c.IsDecoding() {
 		for _, name := range names {
-			s.addRevocation(name)
+			r.addRevocation(name)
 		}
 	}
 }
 
-func (s *State) codeBarrier(barrier *pendingBarrier, c *codec.Coder) {
+func (l *BarrierList) codeBarrier(barrier *pendingBarrier, signers *SignerTable, c *codec.Coder) {
 	codec.Uint(c, &barrier.ID)
 	codec.Uint(c, &barrier.Size)
 	codeIntegers(c, &barrier.Groups)
@@ -121,12 +123,12 @@ func (s *State) codeBarrier(barrier *pendingBarrier, c *codec.Coder) {
 	c.Bool(&hasEvidence)
 	if hasEvidence {
 		c.Array(logged.PublicKey[:])
-		barrier.evidence = s.FindEvidence(logged.PublicKey)
+		barrier.evidence = signers.FindEvidence(logged.PublicKey)
 	}
 	codec.Slice(c, &barrier.edges, func(edge *lineage.Edge, c *codec.Coder) {
 		edge.Code(c)
 		if c.IsDecoding() {
-			setMapEntry(&s.isEdgePending, *edge, true)
+			setMapEntry(&l.isEdgePending, *edge, true)
 		}
 	})
 	codec.Slice(c, &barrier.ranges, func(pending *pendingRanges, c *codec.Coder) {

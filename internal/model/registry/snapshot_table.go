@@ -6,7 +6,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 )
 
-func (t *epochTable) Code(c *codec.Coder) {
+func (t *EpochTable) codeRows(c *codec.Coder) {
 	codec.Uint(c, &t.count)
 	codec.Slice(c, &t.committees, func(committee *committeeRecord, c *codec.Coder) {
 		c.String(&committee.name)

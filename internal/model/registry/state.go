@@ -10,7 +10,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/lineage"
-	"github.com/wilhaven/qcmesh/internal/model/topology"
 )
 
 const genesisDomain = "qcmesh/registry-log/v1\n"
@@ -39,50 +38,35 @@ type LoggedUpdate struct {
 	IsValid bool
 }
 
-// State is everything that follows from a registry log, without its entries. It is
-// not safe for concurrent use, even by readers. Callers must not modify what its methods return.
+// State is everything that follows from a registry log, without its entries. It is not safe for concurrent use,
+// even by readers. Callers must not modify its fields, or what its methods and theirs return.
+//
+// Each exported field answers the queries about its own facts. State applies entries to them, and answers
+// the queries that need several.
 type State struct {
+	Signers     SignerTable
+	Epochs      EpochTable
+	Groups      GroupTable
+	Barriers    BarrierList
+	Identities  IdentityRevocations
+	LostUpdates LostUpdates
+	Seals       SealTracker
+
 	genesis     Genesis
 	genesisHead [32]byte
 	entries     []entrySummary
 	updates     []LoggedUpdate
 	// authorityChain is the longest that an update has carried.
 	authorityChain authority.Chain
-
-	graph  lineage.Graph
-	groups []group
-	epochs epochTable
-	// everMembers has the signers of all epochs, compacted ones included.
-	everMembers  nodeSet
-	memberships  membershipIndex
-	pruneVersion uint64
+	suspension     suspensionState
 	// compactedEpoch stands in for all compacted epochs. Its Version is that of the last compaction.
 	compactedEpoch Epoch
 	views          viewCache
-	// currentIDs caches listCurrentIDs, and is nil after a registration or a seal.
-	currentIDs    []uint32
-	unknownEpochs unknownEpochs
-	rollback      rollbackHistory
-	suspension    suspensionState
-	// earlierSeals is nil unless seals are tracked. It has, by ID, the sealed rounds that changed epochs had before.
-	earlierSeals map[uint32]roundPrefix
-	untakenSeals []EarlierSeal
-
-	evidence         []*LoggedEvidence
-	evidenceBySigner map[certificate.PublicKey]*LoggedEvidence
-	revocations      []string
-	revokedNodes     []topology.NodeID
-	isRevoked        map[string]bool
-	revokedLineage   revocationTable
-
-	lastBarrierID uint64
-	barriers      []*pendingBarrier // in ascending order of ID
-	isEdgePending map[lineage.Edge]bool
 }
 
 // NewState returns the state of an empty log.
 func NewState(genesis Genesis) *State {
-	s := &State{genesis: genesis, groups: make([]group, genesis.GroupCount)}
+	s := &State{genesis: genesis, Groups: GroupTable{make([]group, genesis.GroupCount)}}
 	s.compactedEpoch = Epoch{ID: CompactedEpochID, logged: compactedClosure.logged}
 	s.genesisHead = sha256.Sum256(codec.Append(append(make([]byte, 0, 96), genesisDomain...), &s.genesis))
 	return s
@@ -127,13 +111,13 @@ func (s *State) appendEntry(encoded []byte, isVerified func(*certificate.Evidenc
 	}
 	for index := range entry.Evidence {
 		proof := &entry.Evidence[index]
-		if s.FindEvidence(proof.PublicKey) == nil && (isVerified(proof) || proof.VerifyForMesh(s.genesis.Anchor.Mesh) == nil) {
+		if s.Signers.FindEvidence(proof.PublicKey) == nil && (isVerified(proof) || proof.VerifyForMesh(s.genesis.Anchor.Mesh) == nil) {
 			s.applyEvidence(proof)
 		}
 	}
-	s.entries[len(s.entries)-1].epochCount = s.epochs.count
+	s.entries[len(s.entries)-1].epochCount = s.Epochs.count
 	s.refreshStaleViews()
-	s.memberships.rebuildIfDoubled(&s.epochs)
+	s.Epochs.memberships.rebuildIfDoubled(&s.Epochs)
 	return nil
 }
 
@@ -174,66 +158,11 @@ func (s *State) CheckpointAt(size uint64) Checkpoint {
 // ListUpdates returns the log's updates in order.
 func (s *State) ListUpdates() []LoggedUpdate { return slices.Clip(s.updates) }
 
-// Resolve returns the lineage relations among the members of epoch. The result
-// is cached until an ancestor of a member gets a new parent.
-func (s *State) Resolve(epoch *Epoch) *lineage.Relations {
-	if epoch.relations == nil {
-		s.cacheRelations(epoch)
-	}
-	return epoch.relations
-}
-
-func (s *State) cacheRelations(epoch *Epoch) {
-	var nodes [certificate.MaxMembers]lineage.Node
-	epoch.relations = s.graph.Relate(s.appendMemberNodes(nodes[:0], epoch))
-}
-
-func (s *State) appendMemberNodes(nodes []lineage.Node, epoch *Epoch) []lineage.Node {
-	for index := range epoch.Members {
-		node, _ := s.graph.FindNode(epoch.Members[index].ID)
-		nodes = append(nodes, node)
-	}
-	return nodes
-}
-
 // Lineage returns the lineage graph.
-func (s *State) Lineage() *lineage.Graph { return &s.graph }
-
-// FindSignerID returns the lineage ID under which publicKey is declared.
-func (s *State) FindSignerID(publicKey certificate.PublicKey) (string, bool) {
-	if node, found := s.graph.FindSigner(publicKey); found {
-		return s.graph.GetID(node), true
-	}
-	return "", false
-}
-
-// IsNodeRevoked reports whether the log revokes the name of node.
-func (s *State) IsNodeRevoked(node topology.NodeID) bool {
-	return slices.Contains(s.revokedNodes, node)
-}
-
-// Revocations returns the revoked identity names in log order.
-func (s *State) Revocations() []string { return slices.Clip(s.revocations) }
+func (s *State) Lineage() *lineage.Graph { return &s.Signers.graph }
 
 // GroupCount returns the number of groups, drained ones included.
-func (s *State) GroupCount() int { return len(s.groups) }
-
-// IsDrained reports whether the group gets no stripes of new epochs.
-func (s *State) IsDrained(id topology.GroupID) bool { return s.getGroup(id).isDrained }
-
-// GetRestoreID returns the ID of the group's last restore, or 0.
-func (s *State) GetRestoreID(id topology.GroupID) uint64 { return s.getGroup(id).restoreID }
-
-// GetGroupUsage returns how many epochs have a stripe on the group.
-func (s *State) GetGroupUsage(id topology.GroupID) GroupUsage { return s.getGroup(id).usage }
-
-// getGroup returns the zero group for an ID that the log has not added yet.
-func (s *State) getGroup(id topology.GroupID) group {
-	if int(id) >= len(s.groups) {
-		return group{}
-	}
-	return s.groups[id]
-}
+func (s *State) GroupCount() int { return len(s.Groups.groups) }
 
 // setMapEntry allocates the map on first use, which keeps NewState cheap.
 func setMapEntry[K comparable, V any](entries *map[K]V, key K, value V) {

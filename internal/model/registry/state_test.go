@@ -78,7 +78,7 @@ func TestUpdateAppliesOnce(t *testing.T) {
 	require.Equal(t, "status", log.GetStatus(update), registry.UpdateNew)
 	log.Apply(update, update)
 	require.Equal(t, "status", log.GetStatus(update), registry.UpdatePending)
-	require.Equal(t, "barrier count", len(log.GetPendingBarriers()), 1)
+	require.Equal(t, "barrier count", len(log.Barriers.List()), 1)
 	log.CompleteBarriers()
 	log.Apply(update)
 	require.Equal(t, "status", log.GetStatus(update), registry.UpdateStored)
@@ -88,25 +88,25 @@ func TestUpdateAppliesOnce(t *testing.T) {
 	require.Equal(t, "unregistered epoch", log.FindEpoch("usd", 0), nil)
 	require.Equal(t, "Version", epoch.Version, 1)
 	require.Equal(t, "GroupCount", log.GroupCount(), 4)
-	require.Equal(t, "Revocations", log.Revocations(), update.Revocations)
-	require.Equal(t, "restore ID", log.GetRestoreID(3), 7)
-	require.Equal(t, "pruned ranges", log.ListStoredPrunes(), []registry.PrunedRange{{ThroughRound: 4}})
+	require.Equal(t, "Revocations", log.Identities.ListRevoked(), update.Revocations)
+	require.Equal(t, "restore ID", log.Groups.GetRestoreID(3), 7)
+	require.Equal(t, "pruned ranges", log.Epochs.ListStoredPrunes(), []registry.PrunedRange{{ThroughRound: 4}})
 	require.Equal(t, "IsSealed(9, 10)", []bool{epoch.IsSealed(9), epoch.IsSealed(10)}, []bool{true, false})
 	require.Equal(t, "IsPruned(4, 5)", []bool{epoch.IsPruned(4), epoch.IsPruned(5)}, []bool{true, false})
 
 	publicKey := registrytest.DerivePublicKey("z")
-	id, _ := log.FindSignerID(publicKey)
+	id, _ := log.Signers.FindSignerID(publicKey)
 	require.Equal(t, "FindSignerID", id, "z")
 	require.Equal(t, "FindMember", epoch.FindMember(&publicKey), 2)
 	publicKey[31]++
 	require.Equal(t, "FindMember of a key with the same prefix", epoch.FindMember(&publicKey), -1)
-	require.Equal(t, "allocations of a cached Resolve", testing.AllocsPerRun(10, func() { log.Resolve(epoch) }), 0)
+	require.Equal(t, "allocations of a cached Resolve", testing.AllocsPerRun(10, func() { log.Signers.Resolve(epoch) }), 0)
 }
 
 func TestDeclaredNodeCanBecomeASigner(t *testing.T) {
 	log := registrytest.NewLog(t, 1)
 	log.Apply(declareParent("a", "b"), defineCommittee("eur", 0, "a", "b", "c"))
-	require.Equal(t, "selection", log.Resolve(log.FindEpoch("eur", 1)).SelectIndependent(0b111), 0b101)
+	require.Equal(t, "selection", log.Signers.Resolve(log.FindEpoch("eur", 1)).SelectIndependent(0b111), 0b101)
 }
 
 func TestInvalidUpdateChangesNothing(t *testing.T) {
@@ -180,7 +180,7 @@ func TestForgedItemsDoNotAffectTheRestOfAnEntry(t *testing.T) {
 	})
 	require.Equal(t, "epoch count", len(log.ListEpochs()), 1)
 	require.Equal(t, "Accused", log.FindEpoch("eur", 1).Accused, bitset.Only(2))
-	require.Equal(t, "evidence", log.ListEvidence(), []*registry.LoggedEvidence{{Evidence: valid}})
+	require.Equal(t, "evidence", log.Signers.ListEvidence(), []*registry.LoggedEvidence{{Evidence: valid}})
 }
 
 func TestHeadChainsGenesisAndEntries(t *testing.T) {

@@ -36,21 +36,21 @@ type Summarizer struct {
 
 // ExamineNext examines one revocation or epoch, and reports whether the Summary is complete.
 func (m *Summarizer) ExamineNext(s *State) (isDone bool) {
-	for node, revocation := range s.GetLineageRevocations(m.nextNode) {
+	for node, revocation := range s.Signers.GetLineageRevocations(m.nextNode) {
 		m.nextNode = node + 1
-		if _, isSigner := s.graph.GetPublicKey(node); isSigner && revocation.Stored {
+		if _, isSigner := s.Signers.graph.GetPublicKey(node); isSigner && revocation.Stored {
 			m.RevokedSignerCount++
 		} else if isSigner {
 			m.PendingRevokedSignerCount++
 		}
 		return false
 	}
-	m.nextNode = lineage.Node(len(s.revokedLineage))
-	index, _ := s.epochs.findRowIndex(m.nextID)
-	if index == len(s.epochs.rows) {
+	m.nextNode = lineage.Node(len(s.Signers.revokedLineage))
+	index, _ := s.Epochs.findRowIndex(m.nextID)
+	if index == len(s.Epochs.rows) {
 		return true
 	}
-	row := &s.epochs.rows[index]
+	row := &s.Epochs.rows[index]
 	if m.nextID = row.id + 1; !row.isSealed() {
 		m.addOpenEpoch(s, row)
 	}
@@ -61,23 +61,23 @@ func (m *Summarizer) addOpenEpoch(s *State, row *epochRow) {
 	d := row.definition.unpack()
 	weight, isKnown := m.weights[row.definition]
 	if !isKnown {
-		weight = s.computeAttainableWeight(&d)
+		weight = s.Signers.computeAttainableWeight(&d)
 		setMapEntry(&m.weights, row.definition, weight)
 	}
 	if weight >= int(d.threshold) {
 		return
 	}
 	if m.DisabledEpochCount++; m.DisabledEpochCount <= maxListedDisabledEpochs {
-		m.DisabledEpochs = append(m.DisabledEpochs, DisabledEpoch{s.epochs.getCommittee(row).name, row.number, weight, int(d.threshold)})
+		m.DisabledEpochs = append(m.DisabledEpochs, DisabledEpoch{s.Epochs.getCommittee(row).name, row.number, weight, int(d.threshold)})
 	}
 }
 
-func (s *State) computeAttainableWeight(d *definition) int {
+func (t *SignerTable) computeAttainableWeight(d *definition) int {
 	var eligible bitset.Set
 	for index, node := range d.getMembers() {
-		if publicKey, _ := s.graph.GetPublicKey(node); s.FindEvidence(publicKey) == nil && !s.GetLineageRevocation(node).IsLogged() {
+		if publicKey, _ := t.graph.GetPublicKey(node); t.FindEvidence(publicKey) == nil && !t.GetLineageRevocation(node).IsLogged() {
 			eligible |= bitset.Only(index)
 		}
 	}
-	return s.graph.Relate(d.getMembers()).SelectIndependent(eligible).Count()
+	return t.graph.Relate(d.getMembers()).SelectIndependent(eligible).Count()
 }

@@ -66,12 +66,12 @@ func (c *change) addSuspension(m *Suspension) error {
 	return nil
 }
 
-func (s *State) applySuspension(facts *Update) {
+func (s *suspensionState) applyFacts(facts *Update) {
 	if facts.Suspension.ID != 0 {
-		s.suspension = newSuspensionState(facts.Suspension)
+		*s = newSuspensionState(facts.Suspension)
 		return
 	}
-	if len(s.suspension.Epochs) == 0 {
+	if len(s.Epochs) == 0 {
 		return
 	}
 	isChanged := make(map[string]bool)
@@ -81,7 +81,7 @@ func (s *State) applySuspension(facts *Update) {
 	for _, changed := range slices.Concat(facts.Seals, facts.Prunes) {
 		isChanged[changed.Committee] = true
 	}
-	if len(facts.Restores) > 0 || slices.ContainsFunc(s.suspension.Epochs, func(epoch Range) bool { return isChanged[epoch.Committee] }) {
-		s.suspension = newSuspensionState(Suspension{ID: s.suspension.ID})
+	if len(facts.Restores) > 0 || slices.ContainsFunc(s.Epochs, func(epoch Range) bool { return isChanged[epoch.Committee] }) {
+		*s = newSuspensionState(Suspension{ID: s.ID})
 	}
 }

@@ -6,19 +6,28 @@ import (
 	"unique"
 )
 
-// epochTable holds every registered epoch. An epoch has a row, of about 80 bytes,
+// EpochTable holds every registered epoch. An epoch has a row, of about 80 bytes,
 // until its prune of all rounds is stored. It is then compacted: it only extends one
 // of its committee's ranges of epoch numbers, and loses its ID and its stripes.
-type epochTable struct {
+type EpochTable struct {
 	// count includes the compacted epochs and the skipped IDs, and is the next ID.
 	count uint32
 	// rows is in ascending order of ID.
 	rows       []epochRow
 	committees []committeeRecord
 	byName     map[string]committeeIndex
+	// skippedIDs is in ascending order.
+	skippedIDs    []idRange
+	unknownEpochs unknownEpochs
+	// everMembers has the signers of all epochs, compacted ones included.
+	everMembers  nodeSet
+	memberships  membershipIndex
+	pruneVersion uint64
+	// currentIDs caches listCurrentIDs, and is nil after a registration or a seal.
+	currentIDs []uint32
 }
 
-// committeeIndex is an index into epochTable.committees.
+// committeeIndex is an index into EpochTable.committees.
 type committeeIndex uint32
 
 type epochRow struct {
@@ -54,7 +63,7 @@ type committeeRecord struct {
 }
 
 // findRowIndex returns the index of the first row whose ID is at least id.
-func (t *epochTable) findRowIndex(id uint32) (index int, found bool) {
+func (t *EpochTable) findRowIndex(id uint32) (index int, found bool) {
 	// Epochs are pruned roughly in order, so every later epoch usually still has its row.
 	index = len(t.rows) - (int(t.count) - int(id))
 	if 0 <= index && index < len(t.rows) && t.rows[index].id == id {
@@ -64,21 +73,21 @@ func (t *epochTable) findRowIndex(id uint32) (index int, found bool) {
 }
 
 // findRow returns nil for a compacted epoch. The row moves when the table changes size.
-func (t *epochTable) findRow(id uint32) *epochRow {
+func (t *EpochTable) findRow(id uint32) *epochRow {
 	if index, found := t.findRowIndex(id); found {
 		return &t.rows[index]
 	}
 	return nil
 }
 
-func (t *epochTable) searchNumber(committee *committeeRecord, number uint64) (index int, found bool) {
+func (t *EpochTable) searchNumber(committee *committeeRecord, number uint64) (index int, found bool) {
 	return slices.BinarySearchFunc(committee.rowIDs, number, func(id uint32, number uint64) int {
 		return cmp.Compare(t.findRow(id).number, number)
 	})
 }
 
 // findEpoch returns the definition of a registered epoch, and its row unless it is compacted.
-func (t *epochTable) findEpoch(key epochKey) (row *epochRow, packed packedDefinition, isRegistered bool) {
+func (t *EpochTable) findEpoch(key epochKey) (row *epochRow, packed packedDefinition, isRegistered bool) {
 	index, found := t.byName[key.name]
 	if !found {
 		return nil, "", false
@@ -92,16 +101,16 @@ func (t *epochTable) findEpoch(key epochKey) (row *epochRow, packed packedDefini
 	return nil, packed, isRegistered
 }
 
-func (t *epochTable) getCommittee(row *epochRow) *committeeRecord {
+func (t *EpochTable) getCommittee(row *epochRow) *committeeRecord {
 	return &t.committees[row.committee]
 }
 
-func (t *epochTable) getKey(row *epochRow) epochKey {
+func (t *EpochTable) getKey(row *epochRow) epochKey {
 	return epochKey{t.getCommittee(row).name, row.number}
 }
 
 // findLatestDefinition returns that of the committee's row with the highest number, or "".
-func (t *epochTable) findLatestDefinition(committee committeeIndex) packedDefinition {
+func (t *EpochTable) findLatestDefinition(committee committeeIndex) packedDefinition {
 	if ids := t.committees[committee].rowIDs; len(ids) > 0 {
 		return t.findRow(ids[len(ids)-1]).definition
 	}
@@ -109,7 +118,7 @@ func (t *epochTable) findLatestDefinition(committee committeeIndex) packedDefini
 }
 
 // addCommittee returns the index of name, and adds a record if there is none.
-func (t *epochTable) addCommittee(name string) committeeIndex {
+func (t *EpochTable) addCommittee(name string) committeeIndex {
 	index, found := t.byName[name]
 	if !found {
 		index = committeeIndex(len(t.committees))
@@ -120,8 +129,8 @@ func (t *epochTable) addCommittee(name string) committeeIndex {
 }
 
 // addRow appends a row whose ID is above all others.
-func (t *epochTable) addRow(row epochRow) *epochRow {
-	t.rows, t.count = append(t.rows, row), row.id+1
+func (t *EpochTable) addRow(row epochRow) *epochRow {
+	t.rows, t.count, t.currentIDs = append(t.rows, row), row.id+1, nil
 	committee := t.getCommittee(&row)
 	position := len(committee.rowIDs)
 	if position > 0 && t.findRow(committee.rowIDs[position-1]).number > row.number {
@@ -131,15 +140,31 @@ func (t *epochTable) addRow(row epochRow) *epochRow {
 	return &t.rows[len(t.rows)-1]
 }
 
+// setClosure reports whether next newly seals all rounds of row, and whether it compacts the epoch.
+func (t *EpochTable) setClosure(row *epochRow, next closure) (isSealed, isCompacted bool) {
+	wasSealed, wasCompacted := row.isSealed(), row.isCompacted()
+	if next.stored.pruned != row.closure.Value().stored.pruned {
+		t.pruneVersion++
+	}
+	row.closure = unique.Make(next)
+	if isSealed = row.isSealed() && !wasSealed; isSealed {
+		t.currentIDs = nil
+	}
+	if isCompacted = row.isCompacted() && !wasCompacted; isCompacted {
+		t.compactRow(row)
+	}
+	return isSealed, isCompacted
+}
+
 // compactRow moves an epoch to its committee's ranges. Its row stays until removeCompactedRows.
-func (t *epochTable) compactRow(row *epochRow) {
+func (t *EpochTable) compactRow(row *epochRow) {
 	committee := t.getCommittee(row)
 	position, _ := t.searchNumber(committee, row.number)
 	committee.rowIDs = shrinkSlice(slices.Delete(committee.rowIDs, position, position+1))
 	committee.compacted.add(row.number, row.definition)
 }
 
-func (t *epochTable) removeCompactedRows() {
+func (t *EpochTable) removeCompactedRows() {
 	t.rows = shrinkSlice(slices.DeleteFunc(t.rows, func(row epochRow) bool { return row.isCompacted() }))
 }
 

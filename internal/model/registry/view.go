@@ -11,7 +11,7 @@ import (
 const spareViewCount = 4096
 
 // viewCache holds the Epoch values that requests use. They are views, built on
-// demand from the epochTable, so an epoch that nobody asks about has none.
+// demand from the EpochTable, so an epoch that nobody asks about has none.
 type viewCache struct {
 	byKey map[epochKey]*Epoch
 	byID  map[uint32]*Epoch
@@ -29,7 +29,7 @@ func (s *State) FindEpoch(committee string, epoch uint64) *Epoch {
 	if view := s.views.byKey[epochKey{committee, epoch}]; view != nil {
 		return view
 	}
-	row, packed, isRegistered := s.epochs.findEpoch(epochKey{committee, epoch})
+	row, packed, isRegistered := s.Epochs.findEpoch(epochKey{committee, epoch})
 	if !isRegistered {
 		return nil
 	}
@@ -42,17 +42,17 @@ func (s *State) FindEpochByID(id uint32) *Epoch {
 	if view := s.views.byID[id]; view != nil {
 		return view
 	}
-	if row := s.epochs.findRow(id); row != nil {
+	if row := s.Epochs.findRow(id); row != nil {
 		return s.cacheView(s.buildRowView(row))
 	}
-	if id < s.epochs.count || id == CompactedEpochID {
+	if id < s.Epochs.count || id == CompactedEpochID {
 		return &s.compactedEpoch
 	}
 	return nil
 }
 
 func (s *State) buildRowView(row *epochRow) *Epoch {
-	return s.buildView(s.epochs.getKey(row), row.definition, row)
+	return s.buildView(s.Epochs.getKey(row), row.definition, row)
 }
 
 // buildView describes an epoch as of now. Its row is nil if it is compacted.
@@ -63,13 +63,13 @@ func (s *State) buildView(key epochKey, packed packedDefinition, row *epochRow) 
 		Threshold: int(d.threshold), Members: make([]Member, d.memberCount), definition: packed,
 	}
 	for index, node := range d.getMembers() {
-		publicKey, _ := s.graph.GetPublicKey(node)
-		view.Members[index] = Member{ID: s.graph.GetID(node), PublicKey: publicKey}
+		publicKey, _ := s.Signers.graph.GetPublicKey(node)
+		view.Members[index] = Member{ID: s.Signers.graph.GetID(node), PublicKey: publicKey}
 	}
 	if row != nil {
 		view.ID, view.Stripes = row.id, row.stripes.listGroups()
 	} else {
-		view.Stripes = s.listUndrainedGroups(int(d.stripeCount))
+		view.Stripes = s.Groups.listUndrainedGroups(int(d.stripeCount))
 	}
 	s.refreshView(view)
 	return view
@@ -79,14 +79,14 @@ func (s *State) buildView(key epochKey, packed packedDefinition, row *epochRow) 
 func (s *State) refreshView(view *Epoch) {
 	current := compactedClosure
 	view.Version = s.Size()
-	if row := s.epochs.findRow(view.ID); row != nil {
+	if row := s.Epochs.findRow(view.ID); row != nil {
 		current, view.Version = row.closure.Value(), row.version
 	}
 	view.logged, view.RestoredGroups = current.logged, current.restoredGroups.listGroups()
-	view.Revoked = s.SelectRevokedAt(view, s.Size())
-	view.StoredRevoked = s.selectRevokedMembers(view, func(revocation LineageRevocation) bool { return revocation.Stored })
+	view.Revoked = s.Signers.SelectRevokedAt(view, s.Size())
+	view.StoredRevoked = s.Signers.selectRevokedMembers(view, func(revocation LineageRevocation) bool { return revocation.Stored })
 	for index := range view.Members {
-		if logged := s.FindEvidence(view.Members[index].PublicKey); logged != nil {
+		if logged := s.Signers.FindEvidence(view.Members[index].PublicKey); logged != nil {
 			view.Accused |= bitset.Only(index)
 			if logged.Stored {
 				view.Quarantined |= bitset.Only(index)
@@ -97,7 +97,7 @@ func (s *State) refreshView(view *Epoch) {
 
 func (s *State) cacheView(view *Epoch) *Epoch {
 	v := &s.views
-	if len(v.queue) >= spareViewCount+2*len(s.epochs.committees) {
+	if len(v.queue) >= spareViewCount+2*len(s.Epochs.committees) {
 		v.removeFromIndexes(v.queue[0])
 		v.queue[0], v.queue = nil, v.queue[1:]
 	}
@@ -106,7 +106,7 @@ func (s *State) cacheView(view *Epoch) *Epoch {
 	committee := compactedCommittees
 	if view.ID != CompactedEpochID {
 		setMapEntry(&v.byID, view.ID, view)
-		committee = s.epochs.byName[view.Name]
+		committee = s.Epochs.byName[view.Name]
 	}
 	held := v.byCommittee[committee]
 	if len(held) == cap(held) {

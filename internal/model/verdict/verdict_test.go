@@ -33,7 +33,7 @@ func newFacts(t *testing.T) *verdict.Facts {
 		t.Fatal(err)
 	}
 	epoch := state.FindEpoch("usd", 0)
-	return &verdict.Facts{Epoch: epoch, Relations: state.Resolve(epoch), Round: 1}
+	return &verdict.Facts{Epoch: epoch, Relations: state.Signers.Resolve(epoch), Round: 1}
 }
 
 func TestEvaluate(t *testing.T) {

@@ -35,7 +35,7 @@ func (l *Loop) publish() {
 		p.logSize = size
 		p.signalRegistryChange()
 	}
-	book, names := l.verifier.Log.Members.GetAddressBook(), l.verifier.Registry.Revocations()[p.revokedCount:]
+	book, names := l.verifier.Log.Members.GetAddressBook(), l.verifier.Registry.Identities.ListRevoked()[p.revokedCount:]
 	peerRevocationCount := l.verifier.Log.Members.CountPeerRevocations()
 	if book == p.addressBook.Load() && len(names) == 0 && peerRevocationCount == p.peerRevocationCount {
 		return

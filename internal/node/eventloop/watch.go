@@ -50,13 +50,13 @@ func (w *watcher) logQuarantines() {
 	if isNewStart {
 		w.verifier, w.evidenceCount, w.pending = v, 0, nil
 	}
-	logged := v.Registry.ListEvidence()
+	logged := v.Registry.Signers.ListEvidence()
 	w.pending, w.evidenceCount = append(w.pending, logged[w.evidenceCount:]...), len(logged)
 	var publicKeys, ids []string
 	pendingCount := len(w.pending)
 	w.pending = slices.DeleteFunc(w.pending, func(proof *registry.LoggedEvidence) bool {
 		if proof.Stored && len(ids) < maxLoggedSigners {
-			id, _ := v.Registry.FindSignerID(proof.PublicKey)
+			id, _ := v.Registry.Signers.FindSignerID(proof.PublicKey)
 			publicKeys, ids = append(publicKeys, proof.PublicKey.String()), append(ids, id)
 		}
 		return proof.Stored

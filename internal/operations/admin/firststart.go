@@ -88,7 +88,7 @@ func (a *Admin) isUnusedInMesh(ctx context.Context, statuses []meshclient.Status
 		return true
 	}
 	state, isKnown := a.FetchStateIfAvailable(ctx, statuses)
-	return isKnown && group != topology.RegistryGroup && state.GetGroupUsage(group).EpochCount == 0
+	return isKnown && group != topology.RegistryGroup && state.Groups.GetUsage(group).EpochCount == 0
 }
 
 func (a *Admin) vouchForUpgradedDisks(ctx context.Context, statuses []meshclient.StatusReply) {
@@ -107,7 +107,7 @@ func (a *Admin) waitForFirstStarts(ctx context.Context, state *registry.State, u
 		return nil
 	}
 	groups := slices.DeleteFunc(a.ListGroups(), func(group topology.GroupID) bool {
-		return group == topology.RegistryGroup || int(group) >= a.Mesh.Genesis.GroupCount || state.IsDrained(group)
+		return group == topology.RegistryGroup || int(group) >= a.Mesh.Genesis.GroupCount || state.Groups.IsDrained(group)
 	})
 	if len(groups) == 0 {
 		return nil

@@ -50,7 +50,7 @@ func (a *Admin) replayLostUpdates(ctx context.Context, index *journal.Index, sta
 // logLostUpdates records in the log which updates block registrations, so that they do so in every copy of the admin directory.
 func (a *Admin) logLostUpdates(ctx context.Context, index *journal.Index, state *registry.State, skipped []SkippedEntry) error {
 	update := &registry.Update{Rollback: registry.RollbackFacts{LostUpdates: ListBlockingHashes(skipped)}}
-	for _, hash := range state.ListUnresolvedUpdates() {
+	for _, hash := range state.LostUpdates.ListUnresolved() {
 		isResolved, err := a.isUpdateResolved(index, state, journal.FormatUpdateHash(hash))
 		if err != nil {
 			return err
@@ -141,7 +141,7 @@ func (a *Admin) checkRegistrations(state *registry.State, update *registry.Updat
 	if len(update.Committees) == 0 {
 		return nil
 	}
-	unresolved := state.ListUnresolvedUpdates()
+	unresolved := state.LostUpdates.ListUnresolved()
 	if err := CheckSkippedResolved(skipped); err != nil || len(unresolved) == 0 {
 		return err
 	}

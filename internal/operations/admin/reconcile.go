@@ -44,7 +44,7 @@ func (a *Admin) reconcileJournal(ctx context.Context, index *journal.Index, stat
 	if err := index.MarkLost(index.ListContradicted(state)); err != nil {
 		return err
 	}
-	confirmedCount, restoreID := len(index.Confirmed), state.GetHighestRestoreID()
+	confirmedCount, restoreID := len(index.Confirmed), state.Groups.GetHighestRestoreID()
 	for _, update := range state.ListUpdates() {
 		if err := index.AddConfirmation(journal.BuildConfirmation(state, update), restoreID, update.IsValid); err != nil {
 			return fmt.Errorf("complete the authority's journal: %w", err)
@@ -136,9 +136,9 @@ func (a *Admin) FindLowestRestoreID(state *registry.State, groupCount int) uint6
 	lowestID := uint64(math.MaxUint64)
 	for group := range topology.GroupID(groupCount) {
 		// This copy's address book may predate the retirement of a group that has nothing left to lose.
-		isUnused := state.IsDrained(group) && state.GetGroupUsage(group).UnprunedEpochCount == 0 && group != topology.RegistryGroup
+		isUnused := state.Groups.IsDrained(group) && state.Groups.GetUsage(group).UnprunedEpochCount == 0 && group != topology.RegistryGroup
 		if !isUnused && !a.Mesh.AddressBook.IsRetired(a.Layout, group) {
-			lowestID = min(lowestID, state.GetRestoreID(group))
+			lowestID = min(lowestID, state.Groups.GetRestoreID(group))
 		}
 	}
 	return lowestID

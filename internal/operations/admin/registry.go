@@ -176,7 +176,7 @@ func (a *Admin) ApplyAfterReview(ctx context.Context, update *registry.Update, r
 		}
 		request := &qcmeshv1.ApplyUpdateRequest{SignedUpdate: signed}
 		if len(part.Committees) > 0 { // The review's verdict on epoch numbers holds only until the next restore.
-			request.MaxRestoreId = new(state.GetRestoreID(topology.RegistryGroup))
+			request.MaxRestoreId = new(state.Groups.GetRestoreID(topology.RegistryGroup))
 		}
 		if err := a.sendUpdateRequest(ctx, request); err != nil {
 			return nil, fmt.Errorf("update part %d of %d is not confirmed (it is safe to run the command again): %w", index+1, len(parts), err)

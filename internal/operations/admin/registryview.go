@@ -42,7 +42,7 @@ func (a *Admin) FetchRegistryViewWith(ctx context.Context, fetchState func(conte
 // NewRegistryView takes ownership of state. proofs is an evidence listing that preceded it.
 func NewRegistryView(state *registry.State, proofs []*qcmeshv1.Evidence) (*RegistryView, error) {
 	view := &RegistryView{State: state, IsAccused: map[certificate.PublicKey]bool{}, Proofs: proofs}
-	for _, proof := range state.ListEvidence() {
+	for _, proof := range state.Signers.ListEvidence() {
 		view.IsAccused[proof.PublicKey] = true
 	}
 	for _, proof := range proofs {
@@ -57,7 +57,7 @@ func NewRegistryView(state *registry.State, proofs []*qcmeshv1.Evidence) (*Regis
 
 // ListLoggedProofs returns the proofs in the log of state, for a view without an evidence listing.
 func ListLoggedProofs(state *registry.State) (proofs []*qcmeshv1.Evidence) {
-	for _, logged := range state.ListEvidence() {
+	for _, logged := range state.Signers.ListEvidence() {
 		proof := apiconvert.EvidenceToProto(&logged.Evidence)
 		if proof.State = qcmeshv1.EvidenceState_EVIDENCE_STATE_PENDING; logged.Stored {
 			proof.State = qcmeshv1.EvidenceState_EVIDENCE_STATE_STORED

@@ -72,7 +72,7 @@ func (r *Replayer) DrainRetiredGroups() error {
 	update, hasUndrained := new(registry.Update), false
 	for group := range topology.GroupID(r.Admin.GetGroupCount()) {
 		switch {
-		case r.State.IsDrained(group):
+		case r.State.Groups.IsDrained(group):
 		case r.Admin.IsRetired(group):
 			update.Drains, update.GroupCount = append(update.Drains, group), int(group)+1
 		case !hasUndrained: // One group must remain, and it may be newer than the backup.
@@ -108,7 +108,7 @@ func (r *Replayer) ReplayEntries(index *journal.Index, paths []string) ([]Skippe
 			}
 			status, err := r.State.CheckUpdate(update)
 			if err != nil {
-				skipped = append(skipped, SkippedEntry{path, entry.Hash, update, err, r.State.IsUpdateResolved(entry.Hash)})
+				skipped = append(skipped, SkippedEntry{path, entry.Hash, update, err, r.State.LostUpdates.IsResolved(entry.Hash)})
 				if err := r.replayRevocations(update); err != nil {
 					return nil, fmt.Errorf("replay the revocations of %s: %w", path, err)
 				}

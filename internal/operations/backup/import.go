@@ -55,7 +55,7 @@ func ImportLog(a *admin.Admin, source registryexport.Prefix, state *registry.Sta
 		return counts, err
 	}
 	counts.UpdateCount = len(index.UpdateNames) - knownCount
-	for _, logged := range state.ListEvidence() {
+	for _, logged := range state.Signers.ListEvidence() {
 		if !saved.HasSigner(logged.Evidence) {
 			counts.ProofCount++
 		}
@@ -67,7 +67,7 @@ func ImportLog(a *admin.Admin, source registryexport.Prefix, state *registry.Sta
 		if index.UpdateNames[journal.FormatUpdateHash(update.Hash)] == "" {
 			continue // It lacks the authority's signature.
 		}
-		if err := index.AddConfirmation(journal.BuildConfirmation(state, update), state.GetHighestRestoreID(), update.IsValid); err != nil {
+		if err := index.AddConfirmation(journal.BuildConfirmation(state, update), state.Groups.GetHighestRestoreID(), update.IsValid); err != nil {
 			return counts, err
 		}
 	}

@@ -86,7 +86,7 @@ func (b *Backup) Rehearse(ctx context.Context, options RehearsalOptions) (*Rehea
 	if err := installRegistry(ctx, options, update); err != nil {
 		return nil, fmt.Errorf("the rehearsal in %s is incomplete, so delete it: %w", options.Directory, err)
 	}
-	result.BasePort, result.CommitteeCount, result.EpochCount = ports.BasePort, len(history.State.ListCommittees()), len(update.Committees)
+	result.BasePort, result.CommitteeCount, result.EpochCount = ports.BasePort, len(history.State.Epochs.ListCommittees()), len(update.Committees)
 	return result, nil
 }
 
@@ -149,13 +149,13 @@ func buildRehearsalUpdate(state *registry.State) *registry.Update {
 			declaration.Parents = append(declaration.Parents, graph.GetID(parent))
 		}
 		update.Lineage = append(update.Lineage, declaration)
-		isAccused := declaration.HasPublicKey() && state.FindEvidence(declaration.PublicKey) != nil
-		if revocation := state.GetLineageRevocation(node); isAccused || revocation.IsLogged() && revocation.Cause == node {
+		isAccused := declaration.HasPublicKey() && state.Signers.FindEvidence(declaration.PublicKey) != nil
+		if revocation := state.Signers.GetLineageRevocation(node); isAccused || revocation.IsLogged() && revocation.Cause == node {
 			update.RevokedSigners = append(update.RevokedSigners, declaration.ID)
 		}
 	}
-	for _, name := range state.ListCommittees() {
-		for _, number := range state.ListEpochNumbers(name) {
+	for _, name := range state.Epochs.ListCommittees() {
+		for _, number := range state.Epochs.ListEpochNumbers(name) {
 			epoch, committee := state.FindEpoch(name, number), state.FindDefinition(name, number)
 			committee.Restored = epoch.IsRestored()
 			update.Committees = append(update.Committees, *committee)

@@ -118,8 +118,8 @@ func (r *Report) addBackup(b *Backup) {
 	for index, history := range b.histories {
 		state := history.State
 		summary := LogSummary{
-			LogFile: manifest.Logs[index], CommitteeCount: len(state.ListCommittees()), EpochCount: state.CountRegisteredEpochs(),
-			ProofCount: len(state.ListEvidence()), RevocationCount: len(state.Revocations()),
+			LogFile: manifest.Logs[index], CommitteeCount: len(state.Epochs.ListCommittees()), EpochCount: state.Epochs.CountRegisteredEpochs(),
+			ProofCount: len(state.Signers.ListEvidence()), RevocationCount: len(state.Identities.ListRevoked()),
 		}
 		for _, event := range history.Events {
 			switch event.Kind {

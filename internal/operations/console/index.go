@@ -120,7 +120,7 @@ func (x *registryIndex) addCommittees() {
 			x.counts.DisabledEpochCount++
 		}
 	}
-	x.counts.CommitteeCount, x.counts.OmittedEpochCount = len(x.view.ListCommittees()), list.OmittedEpochCount
+	x.counts.CommitteeCount, x.counts.OmittedEpochCount = len(x.view.Epochs.ListCommittees()), list.OmittedEpochCount
 }
 
 func (x *registryIndex) addLineage() {

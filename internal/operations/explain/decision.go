@@ -34,7 +34,7 @@ type evaluation struct {
 
 func newEvaluation(e *Explanation, signed *certificate.Certificate, view *reports.KeyView) *evaluation {
 	epoch := view.Epoch
-	v := &evaluation{Explanation: e, signed: signed, view: view, facts: verdict.Facts{Epoch: epoch, Relations: view.Log.State.Resolve(epoch), Round: signed.Round}}
+	v := &evaluation{Explanation: e, signed: signed, view: view, facts: verdict.Facts{Epoch: epoch, Relations: view.Log.State.Signers.Resolve(epoch), Round: signed.Round}}
 	v.checkSignatures()
 	v.joinRecord()
 	v.decision = verdict.Evaluate(&v.facts)
@@ -158,7 +158,7 @@ func (v *evaluation) explainSeal() {
 	} else {
 		v.addFinding("%s has sealed this epoch through round %d, so those rounds accept nothing, whoever signs.", sealer, lastRound)
 	}
-	if stored, isStored := v.view.Log.State.GetLastStoredSealedRound(epoch); !isStored || stored < v.Round {
+	if stored, isStored := v.view.Log.State.Epochs.GetLastStoredSealedRound(epoch); !isStored || stored < v.Round {
 		v.addFinding("The seal is still pending, so a group that lacks it may accept other keys in its range.")
 		if len(v.view.Status.AwaitedGroups) > 0 {
 			v.addFinding("It waits for %s.", v.view.Status.DescribeAwaitedGroups())

@@ -82,12 +82,12 @@ func ExplainCertificate(signed *certificate.Certificate, view *reports.KeyView) 
 func (e *Explanation) explainUnknownEpoch(view *reports.KeyView) {
 	e.setVerdict(certificate.VerdictHold, certificate.ReasonUnknownCommittee)
 	state := view.Log.State
-	if numbers := state.ListEpochNumbers(e.Committee); len(numbers) > 0 {
+	if numbers := state.Epochs.ListEpochNumbers(e.Committee); len(numbers) > 0 {
 		e.addFinding("Committee %s has no epoch %d. Its highest registered epochs are %v.", e.Committee, e.Epoch, numbers[max(len(numbers)-maxListedNames, 0):])
 		e.addStep("See which epochs are active. If the approvers signed for the wrong one, have them sign again.", "committee", e.Committee)
 	} else {
 		e.addFinding("Mesh %q has no committee %s.", view.Mesh, e.Committee)
-		if similar := slices.DeleteFunc(slices.Clone(state.ListCommittees()), func(name string) bool { return !strings.EqualFold(name, e.Committee) }); len(similar) > 0 {
+		if similar := slices.DeleteFunc(slices.Clone(state.Epochs.ListCommittees()), func(name string) bool { return !strings.EqualFold(name, e.Committee) }); len(similar) > 0 {
 			e.addFinding("Names are case-sensitive, and it has %s.", strings.Join(similar[:min(len(similar), maxListedNames)], ", "))
 		}
 		e.addStep("Check the committee's name, and that this is the right mesh.", "committee")

@@ -47,7 +47,7 @@ func (v *evaluation) checkSignatures() {
 func (v *evaluation) describeSigner(position int) Signer {
 	signed := &v.signed.Signatures[position]
 	signer := Signer{PublicKey: signed.PublicKey.String()}
-	signer.ID, _ = v.view.Log.State.FindSignerID(signed.PublicKey)
+	signer.ID, _ = v.view.Log.State.Signers.FindSignerID(signed.PublicKey)
 	switch index := v.view.Epoch.FindMember(&signed.PublicKey); {
 	case index < 0 && signer.ID == "":
 		signer.Status, signer.Cause = certificate.SignerStatusNotMember.String(), "This key is not registered."
@@ -65,7 +65,7 @@ func (v *evaluation) describeSigner(position int) Signer {
 // describeExclusion returns "" for a member that counts.
 func (v *evaluation) describeExclusion(index int, result *certificate.SignerResult, signed *certificate.Signature) string {
 	epoch, state := v.view.Epoch, v.view.Log.State
-	switch proof := state.FindEvidence(result.PublicKey); {
+	switch proof := state.Signers.FindEvidence(result.PublicKey); {
 	case result.Status == certificate.SignerStatusCounted:
 		return ""
 	case result.Status == certificate.SignerStatusSharedLineage:
@@ -73,7 +73,7 @@ func (v *evaluation) describeExclusion(index int, result *certificate.SignerResu
 		return fmt.Sprintf("It and %s descend from %s, so they count once.", relative.ID, result.SharedAncestor)
 	case epoch.Revoked.Has(index) && result.Status != certificate.SignerStatusQuarantined:
 		node, _ := state.Lineage().FindNode(result.ID)
-		if cause := state.GetLineageRevocation(node).Cause; cause != node {
+		if cause := state.Signers.GetLineageRevocation(node).Cause; cause != node {
 			return fmt.Sprintf("The authority has revoked its ancestor %s.", state.Lineage().GetID(cause))
 		}
 		return "The authority has revoked it."

@@ -103,12 +103,12 @@ func (j *Index) CopyMissingProofs(state *registry.State) error {
 		return err
 	}
 	var missing []certificate.Evidence
-	for _, logged := range state.ListEvidence() {
+	for _, logged := range state.Signers.ListEvidence() {
 		if !saved.HasSigner(logged.Evidence) {
 			missing = append(missing, logged.Evidence)
 		}
 	}
-	return j.WriteProofFile(missing, func(content []byte) string { return formatProofsName(state.GetHighestRestoreID(), content) })
+	return j.WriteProofFile(missing, func(content []byte) string { return formatProofsName(state.Groups.GetHighestRestoreID(), content) })
 }
 
 // ListNewProofs returns one of proofs for each signer that state does not accuse.
@@ -116,7 +116,7 @@ func ListNewProofs(state *registry.State, proofs []*certificate.Evidence) []*cer
 	var added []*certificate.Evidence
 	isAdded := map[certificate.PublicKey]bool{}
 	for _, proof := range proofs {
-		if !isAdded[proof.PublicKey] && state.FindEvidence(proof.PublicKey) == nil {
+		if !isAdded[proof.PublicKey] && state.Signers.FindEvidence(proof.PublicKey) == nil {
 			added, isAdded[proof.PublicKey] = append(added, proof), true
 		}
 	}

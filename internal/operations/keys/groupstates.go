@@ -68,7 +68,7 @@ func appendCompletedEntries(state *registry.State, entries [][]byte) error {
 
 func completeBarriers(state *registry.State) error {
 	var completion registry.Entry
-	for _, barrier := range state.GetPendingBarriers() {
+	for _, barrier := range state.Barriers.List() {
 		completion.Markers = append(completion.Markers, barrier.ID)
 	}
 	return state.Append(codec.Append(nil, &completion))
@@ -77,7 +77,7 @@ func completeBarriers(state *registry.State) error {
 func findUnusedGroups(state *registry.State, requiresDrain bool) map[topology.GroupID]bool {
 	unused := map[topology.GroupID]bool{}
 	for group := range topology.GroupID(state.GroupCount()) {
-		if group != topology.RegistryGroup && state.GetGroupUsage(group).UnprunedEpochCount == 0 && (!requiresDrain || state.IsDrained(group)) {
+		if group != topology.RegistryGroup && state.Groups.GetUsage(group).UnprunedEpochCount == 0 && (!requiresDrain || state.Groups.IsDrained(group)) {
 			unused[group] = true
 		}
 	}

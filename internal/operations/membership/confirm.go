@@ -75,7 +75,7 @@ func (a *Manager) DrainGroups(ctx context.Context, groups []topology.GroupID, co
 	}
 	var activeCount, drainedCount int
 	for group := range topology.GroupID(state.GroupCount()) {
-		if !state.IsDrained(group) {
+		if !state.Groups.IsDrained(group) {
 			activeCount++
 			if slices.Contains(groups, group) {
 				drainedCount++

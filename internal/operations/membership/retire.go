@@ -74,14 +74,14 @@ func (a *Manager) checkGroupsUnused(ctx context.Context, groups []topology.Group
 		if int(group) >= state.GroupCount() {
 			return fmt.Errorf("group %d was never activated; run `qcmesh topology activate` and `qcmesh topology drain %[1]d` first", group)
 		}
-		if !state.IsDrained(group) {
+		if !state.Groups.IsDrained(group) {
 			return fmt.Errorf("group %d is not drained; run `qcmesh topology drain %[1]d` first", group)
 		}
-		for _, placement := range state.GetPlacements(0) {
+		for _, placement := range state.Epochs.GetPlacements(0) {
 			if slices.Contains(placement.Stripes, group) {
 				return fmt.Errorf("group %d has %d committee epochs that are not entirely pruned, such as committee %q epoch %d; "+
 					"register their successors, and prune them with `qcmesh registry prune` or `qcmesh registry apply`",
-					group, state.GetGroupUsage(group).UnprunedEpochCount, placement.Committee, placement.Epoch)
+					group, state.Groups.GetUsage(group).UnprunedEpochCount, placement.Committee, placement.Epoch)
 			}
 		}
 	}

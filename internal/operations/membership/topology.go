@@ -102,7 +102,7 @@ func (a *Manager) DescribeTopology(ctx context.Context) (*Topology, error) {
 func (a *Manager) describeGroup(id topology.GroupID, state *registry.State) Group {
 	group := Group{ID: id, State: GroupActive, Nodes: a.describeNodes(a.ListOwners(id))}
 	if state != nil {
-		usage := state.GetGroupUsage(id)
+		usage := state.Groups.GetUsage(id)
 		group.EpochCount, group.OpenEpochCount = int(usage.EpochCount), int(usage.OpenEpochCount)
 		group.UnprunedEpochCount = int(usage.UnprunedEpochCount)
 	}
@@ -113,7 +113,7 @@ func (a *Manager) describeGroup(id topology.GroupID, state *registry.State) Grou
 		group.State = GroupUnknown
 	case int(id) >= state.GroupCount():
 		group.State = GroupAdded
-	case state.IsDrained(id):
+	case state.Groups.IsDrained(id):
 		group.State = GroupDrained
 	}
 	return group

@@ -55,7 +55,7 @@ func Compare(logs [2]*History, names [2]string) (*Comparison, error) {
 		return c, nil
 	}
 	// A restore in the common prefix gives both logs the same ID, so a higher one follows the divergence.
-	restoreIDs := []uint64{first.GetRestoreID(topology.RegistryGroup), second.GetRestoreID(topology.RegistryGroup)}
+	restoreIDs := []uint64{first.Groups.GetRestoreID(topology.RegistryGroup), second.Groups.GetRestoreID(topology.RegistryGroup)}
 	if restoreIDs[0] == restoreIDs[1] {
 		c.Relation = RelationFork
 		c.Message = fmt.Sprintf("%s and %s differ after %d entries, and neither has a later restore of group 0; keep both files", names[0], names[1], c.CommonSize)
@@ -82,7 +82,7 @@ func (c *factComparison) addLostFact(format string, arguments ...any) {
 // listLostFacts omits prunes and placements, which a restore need not repeat, and which allow no acceptance.
 func listLostFacts(abandoned *History, continued *registry.State, commonSize uint64) []string {
 	c := factComparison{abandoned: abandoned.State, continued: continued, lostFacts: []string{}}
-	for _, name := range c.abandoned.ListCommittees() {
+	for _, name := range c.abandoned.Epochs.ListCommittees() {
 		for _, registered := range abandoned.committees[name].registrations {
 			if registered.registrySize > commonSize {
 				c.compareEpoch(name, registered.epoch)
@@ -100,13 +100,13 @@ func listLostFacts(abandoned *History, continued *registry.State, commonSize uin
 	for node := range lineage.Node(c.abandoned.Lineage().NodeCount()) {
 		c.compareLineage(node)
 	}
-	for _, proof := range c.abandoned.ListEvidence() {
-		if continued.FindEvidence(proof.PublicKey) == nil {
+	for _, proof := range c.abandoned.Signers.ListEvidence() {
+		if continued.Signers.FindEvidence(proof.PublicKey) == nil {
 			c.addLostFact("the evidence against %s is missing", proof.PublicKey)
 		}
 	}
-	for _, name := range c.abandoned.Revocations() {
-		if !continued.IsIdentityRevoked(name) {
+	for _, name := range c.abandoned.Identities.ListRevoked() {
+		if !continued.Identities.IsRevoked(name) {
 			c.addLostFact("the revocation of the identity %q is missing", name)
 		}
 	}
@@ -140,7 +140,7 @@ func (c *factComparison) compareLineage(node lineage.Node) {
 	if lostKey, isSigner := lostGraph.GetPublicKey(node); isSigner && lostKey != keptKey {
 		c.addLostFact("the key %s of %q is missing", lostKey, id)
 	}
-	if c.abandoned.GetLineageRevocation(node).IsLogged() && !c.continued.GetLineageRevocation(kept).IsLogged() {
+	if c.abandoned.Signers.GetLineageRevocation(node).IsLogged() && !c.continued.Signers.GetLineageRevocation(kept).IsLogged() {
 		c.addLostFact("the revocation of %q is missing", id)
 	}
 	keptParents := slices.Sorted(keptGraph.Parents(kept))

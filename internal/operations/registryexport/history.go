@@ -93,7 +93,7 @@ func (p Replayer) replaySource(ctx context.Context, path string, readSource func
 			visit(h)
 			select {
 			case <-progress:
-				p.ReportProgress("Replayed %d entries with %d epochs of %s.", h.State.Size(), h.State.CountRegisteredEpochs(), path)
+				p.ReportProgress("Replayed %d entries with %d epochs of %s.", h.State.Size(), h.State.Epochs.CountRegisteredEpochs(), path)
 			default:
 			}
 			return context.Cause(ctx)
@@ -140,9 +140,9 @@ func (h *History) addUpdate(facts *registry.Update, err error) {
 }
 
 func (h *History) addEvidence() {
-	for proofs := h.State.ListEvidence(); h.evidenceCount < len(proofs); h.evidenceCount++ {
+	for proofs := h.State.Signers.ListEvidence(); h.evidenceCount < len(proofs); h.evidenceCount++ {
 		proof := proofs[h.evidenceCount]
-		id, _ := h.State.FindSignerID(proof.PublicKey)
+		id, _ := h.State.Signers.FindSignerID(proof.PublicKey)
 		h.addEvent(EventEvidence, "%q (%s) signed two digests for %s", id, proof.PublicKey, proof.Key)
 	}
 }

@@ -142,6 +142,6 @@ func BenchmarkReplayFile(b *testing.B) {
 	for b.Loop() {
 		h, err := replayer.ReplayFile(b.Context(), path)
 		require.NoError(b, err)
-		require.Equal(b, "epoch count", h.State.CountRegisteredEpochs(), 700_000)
+		require.Equal(b, "epoch count", h.State.Epochs.CountRegisteredEpochs(), 700_000)
 	}
 }

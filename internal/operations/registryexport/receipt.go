@@ -91,7 +91,7 @@ func (h *History) checkPrefixes(r *certificate.Receipt) error {
 			}
 			cause = "the logs fork, unless a restore of group 0 followed the export; keep both files, and compare a new export with this one"
 		}
-		if id := h.State.GetRestoreID(topology.RegistryGroup); id > uint64(vote.Time.UnixNano()) {
+		if id := h.State.Groups.GetRestoreID(topology.RegistryGroup); id > uint64(vote.Time.UnixNano()) {
 			cause = fmt.Sprintf("a later restore of group 0 (%s) may have abandoned that log, so use an export from before it", describeRestore(id))
 		}
 		return fmt.Errorf("%s voted on a registry log of %d entries with head hash %x, which the export of %d entries does not contain: %s",
@@ -134,7 +134,7 @@ func checkAcceptance(state *registry.State, r *certificate.Receipt) error {
 
 // buildFacts requires that all signers of a are members of epoch.
 func buildFacts(state *registry.State, epoch *registry.Epoch, a *certificate.Acceptance) *verdict.Facts {
-	facts := &verdict.Facts{Epoch: epoch, Relations: state.Resolve(epoch), Round: a.Round}
+	facts := &verdict.Facts{Epoch: epoch, Relations: state.Signers.Resolve(epoch), Round: a.Round}
 	for _, publicKey := range a.Signers {
 		facts.Valid |= bitset.Only(epoch.FindMember(&publicKey))
 	}

@@ -104,7 +104,7 @@ func listRevocations(state *registry.State, preview *registry.Preview) []Revocat
 		}
 		publicKey, isSigner := after.GetPublicKey(node)
 		_, wasSigner := before.FindSigner(publicKey)
-		wasRevoked := state.GetLineageRevocation(node).IsLogged()
+		wasRevoked := state.Signers.GetLineageRevocation(node).IsLogged()
 		isStopped := isSigner && (!wasSigner || !wasRevoked)
 		if !isStopped && (wasRevoked || revocation.Cause != node) {
 			continue
@@ -114,7 +114,7 @@ func listRevocations(state *registry.State, preview *registry.Preview) []Revocat
 		if isStopped {
 			signers = append(signers, after.GetID(node))
 		}
-		byID[id] = Revocation{ID: id, Signers: signers, IsEarlier: state.GetLineageRevocation(revocation.Cause).IsLogged()}
+		byID[id] = Revocation{ID: id, Signers: signers, IsEarlier: state.Signers.GetLineageRevocation(revocation.Cause).IsLogged()}
 	}
 	revocations := slices.SortedFunc(maps.Values(byID), func(a, b Revocation) int { return cmp.Compare(a.ID, b.ID) })
 	for index := range revocations {
@@ -152,7 +152,7 @@ func listHighestEpochPrunes(state *registry.State, added *registry.Update) (outa
 			if epoch == nil || !epoch.IsSealed(prune.ThroughRound) {
 				outages = append(outages, fmt.Sprintf("prunes committee %q epoch %d through round %d, which is not sealed yet and may be in use", prune.Committee, prune.Epoch, prune.ThroughRound))
 			}
-		case prune.Epoch >= highestAdded[prune.Committee] && !state.HasSuccessor(prune.Committee, prune.Epoch):
+		case prune.Epoch >= highestAdded[prune.Committee] && !state.Epochs.HasSuccessor(prune.Committee, prune.Epoch):
 			outages = append(outages, fmt.Sprintf("prunes all of committee %q epoch %d, the committee's highest", prune.Committee, prune.Epoch))
 		case epoch != nil && !epoch.IsSealed(registry.AllRounds): // A higher epoch may be a mistake, or registered ahead.
 			outages = append(outages, fmt.Sprintf("prunes all of committee %q epoch %d, which is not sealed yet and may be in use", prune.Committee, prune.Epoch))
@@ -169,7 +169,7 @@ func compareWeights(state *registry.State, preview *registry.Preview, committee 
 	for index, id := range committee.Members {
 		node, _ := updated.FindNode(id)
 		nodes = append(nodes, node)
-		if publicKey, _ := updated.GetPublicKey(node); state.FindEvidence(publicKey) != nil {
+		if publicKey, _ := updated.GetPublicKey(node); state.Signers.FindEvidence(publicKey) != nil {
 			continue
 		}
 		if unaccused |= bitset.Only(index); !preview.GetLineageRevocation(node).IsLogged() {
@@ -177,7 +177,7 @@ func compareWeights(state *registry.State, preview *registry.Preview, committee 
 		}
 		if known, found := state.Lineage().FindNode(id); !found {
 			unknownCount++
-		} else if !state.GetLineageRevocation(known).IsLogged() {
+		} else if !state.Signers.GetLineageRevocation(known).IsLogged() {
 			knownNodes = append(knownNodes, known)
 		}
 	}

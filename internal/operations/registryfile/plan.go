@@ -54,7 +54,7 @@ func (f *File) LocateError(err error) error {
 func validateNewKeys(state *registry.State, declarations []registry.Declaration) error {
 	var indexes []int
 	for index, declaration := range declarations {
-		if _, isKnown := state.FindSignerID(declaration.PublicKey); declaration.HasPublicKey() && !isKnown {
+		if _, isKnown := state.Signers.FindSignerID(declaration.PublicKey); declaration.HasPublicKey() && !isKnown {
 			indexes = append(indexes, index)
 		}
 	}

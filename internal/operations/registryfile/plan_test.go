@@ -74,13 +74,13 @@ func TestInterruptedApplyLeavesNoSignerWithPartialAncestry(t *testing.T) {
 		parts, _ := planUpdate(t, log, update)
 		log.Apply(parts[0])
 		for _, declaration := range update.Lineage {
-			if id, isSigner := log.FindSignerID(declaration.PublicKey); isSigner && countAncestors(log, id) != countAncestors(complete, id) {
+			if id, isSigner := log.Signers.FindSignerID(declaration.PublicKey); isSigner && countAncestors(log, id) != countAncestors(complete, id) {
 				t.Fatalf("after %d parts, signer %q has %d of %d ancestors", log.Size(), id, countAncestors(log, id), countAncestors(complete, id))
 			}
 		}
 	}
-	if log.Size() < 5 || len(log.GetPendingBarriers()) > 0 {
-		t.Errorf("%d parts left %d barriers, expected at least 5 parts and no barrier", log.Size(), len(log.GetPendingBarriers()))
+	if log.Size() < 5 || len(log.Barriers.List()) > 0 {
+		t.Errorf("%d parts left %d barriers, expected at least 5 parts and no barrier", log.Size(), len(log.Barriers.List()))
 	}
 	applyPlan(t, registrytest.NewLog(t, 3), update)
 }
@@ -153,7 +153,7 @@ func TestWarningsMatchTheVerifiersWeights(t *testing.T) {
 	}
 	text := strings.Join(warnings, "\n")
 	for _, epoch := range log.ListEpochs() {
-		weight := log.Resolve(epoch).SelectIndependent(0b111).Count()
+		weight := log.Signers.Resolve(epoch).SelectIndependent(0b111).Count()
 		if hasWarning := strings.Contains(text, fmt.Sprintf("epoch %d cannot", epoch.Number)); hasWarning != (weight < epoch.Threshold) {
 			t.Errorf("epoch %d has weight %d, but hasWarning is %t", epoch.Number, weight, hasWarning)
 		}

@@ -37,7 +37,7 @@ func listRestoredEpochs(state *registry.State, committees []registry.Committee) 
 		highest[committee.Name] = max(highest[committee.Name], committee.Epoch)
 	}
 	for _, name := range slices.Sorted(maps.Keys(highest)) {
-		if epoch := state.FindEpoch(name, highest[name]); epoch != nil && epoch.IsRestored() && !state.HasSuccessor(name, epoch.Number) {
+		if epoch := state.FindEpoch(name, highest[name]); epoch != nil && epoch.IsRestored() && !state.Epochs.HasSuccessor(name, epoch.Number) {
 			warnings = append(warnings, fmt.Sprintf("committee %q epoch %d stays sealed by a restore, and accepts no certificate; register a new epoch", name, epoch.Number))
 		}
 	}

@@ -60,9 +60,9 @@ type CommitteeList struct {
 // if name is empty. If there are more than maxListedEpochs, each committee gets an
 // equal share of that number, but at least two, for its highest epochs. Every disabled epoch is listed.
 func DescribeCommittees(state *admin.RegistryView, name string) (*CommitteeList, error) {
-	names, epochCount := state.ListCommittees(), int(state.CountRegisteredEpochs())
+	names, epochCount := state.Epochs.ListCommittees(), int(state.Epochs.CountRegisteredEpochs())
 	if name != "" {
-		names, epochCount = []string{name}, len(state.ListEpochNumbers(name))
+		names, epochCount = []string{name}, len(state.Epochs.ListEpochNumbers(name))
 		if epochCount == 0 {
 			return nil, fmt.Errorf("committee %q is not registered", name)
 		}
@@ -74,7 +74,7 @@ func DescribeCommittees(state *admin.RegistryView, name string) (*CommitteeList,
 	isCompacted := newCompactedFilter(state.State)
 	committees := []Committee{}
 	for _, committee := range names {
-		numbers := state.ListEpochNumbers(committee)
+		numbers := state.Epochs.ListEpochNumbers(committee)
 		for index, number := range numbers {
 			isRecent := index >= len(numbers)-limit
 			if !isRecent && isCompacted(meshclient.EpochName{Committee: committee, Epoch: number}) {
@@ -100,18 +100,18 @@ func DescribeEpoch(view *admin.RegistryView, name meshclient.EpochName) (Committ
 // newCompactedFilter is much faster than State.FindEpoch for the many epochs of a long history.
 func newCompactedFilter(state *registry.State) func(meshclient.EpochName) bool {
 	hasRecords := map[meshclient.EpochName]bool{}
-	for _, placement := range state.GetPlacements(0) {
+	for _, placement := range state.Epochs.GetPlacements(0) {
 		hasRecords[meshclient.EpochName{Committee: placement.Committee, Epoch: placement.Epoch}] = true
 	}
 	return func(name meshclient.EpochName) bool { return !hasRecords[name] }
 }
 
 func DescribeCommittee(state *admin.RegistryView, epoch *registry.Epoch) Committee {
-	facts := verdict.Facts{Epoch: epoch, Relations: state.Resolve(epoch), Valid: bitset.Only(len(epoch.Members)) - 1}
+	facts := verdict.Facts{Epoch: epoch, Relations: state.Signers.Resolve(epoch), Valid: bitset.Only(len(epoch.Members)) - 1}
 	facts.Unlogged = admin.SelectMembers(epoch, state.IsAccused) &^ epoch.Accused
 	decision := verdict.Evaluate(&facts)
 	committee := Committee{EpochName: meshclient.GetEpochName(epoch), State: CommitteeActive, Threshold: epoch.Threshold, AttainableWeight: decision.Counted.Count(), Groups: epoch.Stripes}
-	storedRound, hasStoredSeal := state.GetLastStoredSealedRound(epoch)
+	storedRound, hasStoredSeal := state.Epochs.GetLastStoredSealedRound(epoch)
 	if hasStoredSeal {
 		committee.SealedThroughRound = &storedRound
 	}
@@ -134,7 +134,7 @@ func DescribeCommittee(state *admin.RegistryView, epoch *registry.Epoch) Committ
 // It returns any other text unchanged.
 func ResolveLineageID(state *registry.State, text string) string {
 	if decoded, err := base64.StdEncoding.DecodeString(text); err == nil && len(decoded) == len(certificate.PublicKey{}) {
-		if id, found := state.FindSignerID(certificate.PublicKey(decoded)); found {
+		if id, found := state.Signers.FindSignerID(certificate.PublicKey(decoded)); found {
 			return id
 		}
 	}

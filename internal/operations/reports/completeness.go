@@ -58,7 +58,7 @@ type ListScope struct {
 func (s *ListScope) followsRestores(state *registry.State) bool {
 	var latestID uint64
 	for group := range topology.GroupID(state.GroupCount()) {
-		latestID = max(latestID, state.GetRestoreID(group))
+		latestID = max(latestID, state.Groups.GetRestoreID(group))
 	}
 	return s.Since.After(time.Unix(0, int64(min(latestID, math.MaxInt64))).Add(restoreClockTolerance))
 }
@@ -87,7 +87,7 @@ func (a *Reporter) AssessCompleteness(ctx context.Context, state *registry.State
 	}
 	countsRestores := !scope.followsRestores(state)
 	countsPrunes := result.PrunedThrough.IsZero() || scope.Since.UnixMilli() <= result.PrunedThrough.UnixMilli()
-	result.MayLackEpochs = countsRestores && state.MayLackEpochs() && scope.CouldSelectLostEpochs
+	result.MayLackEpochs = countsRestores && state.Epochs.MayLackEpochs() && scope.CouldSelectLostEpochs
 	for _, name := range slices.SortedFunc(maps.Keys(scope.Names), meshclient.EpochName.Compare) {
 		epoch := state.FindEpochByID(scope.Names[name])
 		// The registry forgets that an entirely pruned epoch was restored.

@@ -103,7 +103,7 @@ func (a *Reporter) FetchExposure(ctx context.Context, query ExposureQuery) (*Exp
 	var lateRelatives map[meshclient.EpochName]relatives
 	if query.AllAccused {
 		maps.Copy(isSelected, view.IsAccused)
-		maps.Copy(isSelected, selectSignerKeys(state.Lineage(), slices.Collect(maps.Keys(maps.Collect(state.GetLineageRevocations(0))))))
+		maps.Copy(isSelected, selectSignerKeys(state.Lineage(), slices.Collect(maps.Keys(maps.Collect(state.Signers.GetLineageRevocations(0))))))
 		lateRelatives, err = a.fetchLateRelatives(ctx, state)
 		if err != nil {
 			return nil, err
@@ -147,7 +147,7 @@ func resolveSigners(state *registry.State, names []string) (map[certificate.Publ
 			return nil, err
 		}
 		nodes := []lineage.Node{node}
-		if _, isSigner := graph.GetPublicKey(node); !isSigner || state.GetLineageRevocation(node).IsLogged() {
+		if _, isSigner := graph.GetPublicKey(node); !isSigner || state.Signers.GetLineageRevocation(node).IsLogged() {
 			nodes = graph.ListDescendants(nodes)
 		}
 		added := selectSignerKeys(graph, nodes)
@@ -169,7 +169,7 @@ func newExposure(state *registry.State, isSelected map[certificate.PublicKey]boo
 	}
 	exposure := &Exposure{Signers: []ExposedSigner{}}
 	for publicKey := range isListed {
-		if id, found := state.FindSignerID(publicKey); found {
+		if id, found := state.Signers.FindSignerID(publicKey); found {
 			exposure.Signers = append(exposure.Signers, ExposedSigner{id, publicKey.String()})
 		}
 	}
@@ -184,7 +184,7 @@ func (s *exposureScan) selectEpochs(state *registry.State, isSelected map[certif
 	s.epochs, s.names = map[uint32]exposedEpoch{}, map[meshclient.EpochName]uint32{}
 	candidates := slices.Collect(maps.Keys(lateRelatives))
 	for _, committee := range state.ListCommitteesOfSigners(slices.Collect(maps.Keys(isSelected))...) {
-		for _, number := range state.ListEpochNumbers(committee) {
+		for _, number := range state.Epochs.ListEpochNumbers(committee) {
 			candidates = append(candidates, meshclient.EpochName{Committee: committee, Epoch: number})
 		}
 	}
@@ -219,7 +219,7 @@ func (s *exposureScan) listReleases(view *admin.RegistryView, isQuorumLostOnly b
 	releases := []*Release{}
 	for _, mark := range s.marks {
 		epoch, members := s.epochs[mark.EpochId], bitset.Set(mark.MemberBits)
-		weight := view.Resolve(epoch.Epoch).SelectIndependent(members &^ view.SelectExcluded(epoch.Epoch) &^ epoch.selected).Count()
+		weight := view.Signers.Resolve(epoch.Epoch).SelectIndependent(members &^ view.SelectExcluded(epoch.Epoch) &^ epoch.selected).Count()
 		if isQuorumLostOnly && weight >= epoch.Threshold {
 			continue
 		}

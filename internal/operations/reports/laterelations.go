@@ -18,7 +18,7 @@ func listRelatives(state *registry.State, name meshclient.EpochName) relatives {
 	epoch := state.FindEpoch(name.Committee, name.Epoch)
 	related := make(relatives, len(epoch.Members))
 	for index := range related {
-		related[index] = state.Resolve(epoch).Related(index)
+		related[index] = state.Signers.Resolve(epoch).Related(index)
 	}
 	return related
 }
@@ -41,8 +41,8 @@ func (r relatives) selectRelated(members bitset.Set) (related bitset.Set) {
 // does not know when a parent was declared, so if any epoch has related members, this method replays the log.
 func (a *Reporter) fetchLateRelatives(ctx context.Context, state *registry.State) (map[meshclient.EpochName]relatives, error) {
 	late := map[meshclient.EpochName]relatives{}
-	for _, committee := range state.ListCommittees() {
-		for _, number := range state.ListEpochNumbers(committee) {
+	for _, committee := range state.Epochs.ListCommittees() {
+		for _, number := range state.Epochs.ListEpochNumbers(committee) {
 			if related := listRelatives(state, meshclient.EpochName{Committee: committee, Epoch: number}); related.hasRelation() {
 				late[meshclient.EpochName{Committee: committee, Epoch: number}] = related
 			}
@@ -82,7 +82,7 @@ func (a *Reporter) replayRegistrations(ctx context.Context, end registry.Checkpo
 			if err := admin.AppendEntries(past, page.Entries[index:index+1]); err != nil {
 				return err
 			}
-			for _, placement := range past.GetPlacements(firstID) {
+			for _, placement := range past.Epochs.GetPlacements(firstID) {
 				visit(past, meshclient.EpochName{Committee: placement.Committee, Epoch: placement.Epoch})
 			}
 		}

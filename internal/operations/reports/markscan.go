@@ -106,7 +106,7 @@ func (a *Reporter) scanOwner(ctx context.Context, owner topology.NodeID, request
 // BuildRangeScan is buildEpochScan for the epochs whose IDs satisfy isSelected.
 func BuildRangeScan(state *registry.State, isSelected func(id uint32) bool) (*qcmeshv1.ScanMarksRequest, []topology.GroupID) {
 	request, hasStripe := &qcmeshv1.ScanMarksRequest{MinLogSize: state.Size()}, make([]bool, state.GroupCount())
-	for id, placement := range state.GetPlacements(0) {
+	for id, placement := range state.Epochs.GetPlacements(0) {
 		if !isSelected(id) {
 			continue
 		}

@@ -51,7 +51,7 @@ func (a *Reporter) advanceSeenLog(seen seenLog, state *registry.State) (isSucces
 		checkpoint := state.CheckpointAt(size)
 		return checkpoint.Head[:]
 	}
-	current := seenLog{seenLogFormatVersion, getHead(0), state.Size(), getHead(state.Size()), state.GetHighestRestoreID(), state.GroupCount()}
+	current := seenLog{seenLogFormatVersion, getHead(0), state.Size(), getHead(state.Size()), state.Groups.GetHighestRestoreID(), state.GroupCount()}
 	isPrefix := seen.Size <= state.Size() && bytes.Equal(seen.Head, getHead(seen.Size))
 	isRestored := a.FindLowestRestoreID(state, max(1, min(seen.GroupCount, state.GroupCount()))) > seen.RestoreID
 	if bytes.Equal(seen.GenesisHash, current.GenesisHash) && !isPrefix && !isRestored {

@@ -120,7 +120,7 @@ func DescribeSigner(view *admin.RegistryView, name string) (*SignerReport, error
 
 // DescribeLineageNode returns the status and the parents of a node of the lineage.
 func DescribeLineageNode(view *admin.RegistryView, node lineage.Node) LineageNode {
-	graph, revocation := view.Lineage(), view.GetLineageRevocation(node)
+	graph, revocation := view.Lineage(), view.Signers.GetLineageRevocation(node)
 	described := LineageNode{ID: graph.GetID(node), Status: LineageActive, Parents: []string{}}
 	for parent := range graph.Parents(node) {
 		described.Parents = append(described.Parents, graph.GetID(parent))
@@ -133,7 +133,7 @@ func DescribeLineageNode(view *admin.RegistryView, node lineage.Node) LineageNod
 	if isSigner {
 		described.PublicKey = publicKey.String()
 	}
-	switch proof := view.FindEvidence(publicKey); {
+	switch proof := view.Signers.FindEvidence(publicKey); {
 	case isSigner && proof != nil && proof.Stored:
 		described.Status = LineageQuarantined
 	case revocation.Stored:
@@ -154,7 +154,7 @@ func describeSignerEpochs(view *admin.RegistryView, isSelected map[certificate.P
 		remaining := (bitset.Only(len(epoch.Members)) - 1) &^ view.SelectExcluded(epoch) &^ selected
 		described := SignerEpoch{
 			EpochName: committee.EpochName, State: committee.State, Threshold: committee.Threshold,
-			AttainableWeight: committee.AttainableWeight, WeightIfRevoked: view.Resolve(epoch).SelectIndependent(remaining).Count(),
+			AttainableWeight: committee.AttainableWeight, WeightIfRevoked: view.Signers.Resolve(epoch).SelectIndependent(remaining).Count(),
 		}
 		for index := range selected.All() {
 			described.Members = append(described.Members, committee.Members[index])
@@ -194,7 +194,7 @@ func describeProof(view *admin.RegistryView, proof *qcmeshv1.Evidence) SignerPro
 		EpochName: meshclient.EpochName{Committee: proof.Committee, Epoch: proof.Epoch}, Round: proof.Round,
 		Stored: proof.State == qcmeshv1.EvidenceState_EVIDENCE_STATE_STORED,
 	}
-	described.Signer, _ = view.FindSignerID(certificate.PublicKey(proof.PublicKey))
+	described.Signer, _ = view.Signers.FindSignerID(certificate.PublicKey(proof.PublicKey))
 	for _, statement := range proof.Statements {
 		described.HeadDigests = append(described.HeadDigests, statement.HeadDigest)
 	}

@@ -100,7 +100,7 @@ func findSealedOrder(orders []*orderRecord, state *registry.State, now time.Time
 		if order != last && (!order.needsRepetition(now) || !slices.Equal(order.Plan.Groups, last.Plan.Groups)) {
 			break
 		}
-		if state.GetRestoreID(order.Plan.Groups[0]) == order.ID {
+		if state.Groups.GetRestoreID(order.Plan.Groups[0]) == order.ID {
 			return order
 		}
 	}
@@ -110,7 +110,7 @@ func findSealedOrder(orders []*orderRecord, state *registry.State, now time.Time
 // checkResumable fails if a report of this restore, whose seal is in state, could pass for that of a new one.
 func (o *orderRecord) checkResumable(state *registry.State, now time.Time) error {
 	for _, group := range o.Plan.Groups {
-		if state.GetGroupUsage(group).OpenEpochCount > 0 {
+		if state.Groups.GetUsage(group).OpenEpochCount > 0 {
 			return fmt.Errorf("the interrupted restore %d has stored its seal, but group %d has served new epochs since", o.ID, group)
 		}
 	}
@@ -157,7 +157,7 @@ func (o *orderRecord) needsRepetition(now time.Time) bool {
 // That estimate is for the disks that start later. The others have reported their orphans.
 func (o *orderRecord) chooseNextEpochID(state *registry.State) uint32 {
 	seconds := countEpochIDSeconds(o.ID)
-	elapsedSeconds := seconds - min(seconds, countEpochIDSeconds(state.GetRestoreID(topology.RegistryGroup)))
+	elapsedSeconds := seconds - min(seconds, countEpochIDSeconds(state.Groups.GetRestoreID(topology.RegistryGroup)))
 	return uint32(min(max(uint64(state.EpochCount())+minSkippedEpochIDs+elapsedSeconds, seconds, uint64(o.minNextEpochID)), uint64(registry.MaxNextEpochID)))
 }
 

@@ -31,7 +31,7 @@ func newRestoreRun(replayer *admin.Replayer, index *journal.Index, groups []topo
 	state := replayer.State
 	r := &restoreRun{Replayer: replayer, index: index, result: Result{Groups: groups}, open: map[meshclient.EpochName]bool{}, epochCount: state.EpochCount()}
 	r.result.MayLackEpochs = slices.Contains(groups, topology.RegistryGroup)
-	for _, placement := range state.GetPlacements(0) {
+	for _, placement := range state.Epochs.GetPlacements(0) {
 		if !state.FindEpoch(placement.Committee, placement.Epoch).IsSealed(registry.AllRounds) {
 			r.open[meshclient.EpochName{Committee: placement.Committee, Epoch: placement.Epoch}] = true
 		}
@@ -61,7 +61,7 @@ func (a *Restorer) planRestore(ctx context.Context, statuses []meshclient.Status
 			return nil, err
 		}
 	}
-	order, err := a.chooseOrder(ctx, statuses, a.ListOwners(groups...), state.GetHighestRestoreID(), !options.DryRun)
+	order, err := a.chooseOrder(ctx, statuses, a.ListOwners(groups...), state.Groups.GetHighestRestoreID(), !options.DryRun)
 	if err != nil {
 		return nil, err
 	}
@@ -144,7 +144,7 @@ func (r *restoreRun) buildSeal(order *orderRecord, skipped []admin.SkippedEntry)
 	update := &registry.Update{GroupCount: max(r.State.GroupCount(), int(slices.Max(r.result.Groups))+1), Restores: order.listRestores()}
 	for group := range topology.GroupID(r.State.GroupCount()) {
 		// All epochs of a retired group were pruned, but the journal may lack those updates.
-		if r.Admin.IsRetired(group) && r.State.GetGroupUsage(group).UnprunedEpochCount > 0 {
+		if r.Admin.IsRetired(group) && r.State.Groups.GetUsage(group).UnprunedEpochCount > 0 {
 			update.Restores = append(update.Restores, registry.Restore{ID: order.ID, Group: group})
 		}
 	}
@@ -166,12 +166,12 @@ func (r *restoreRun) sealEpochs(order *orderRecord, skipped []admin.SkippedEntry
 		return err
 	}
 	for _, group := range result.Groups {
-		if id := state.GetRestoreID(group); id != order.ID {
+		if id := state.Groups.GetRestoreID(group); id != order.ID {
 			return fmt.Errorf("the registry log has restore %d for group %d, expected %d; run the command again", id, group, order.ID)
 		}
 	}
 	var sealed []meshclient.EpochName
-	for id, placement := range state.GetPlacements(0) {
+	for id, placement := range state.Epochs.GetPlacements(0) {
 		name := meshclient.EpochName{Committee: placement.Committee, Epoch: placement.Epoch}
 		if (r.open[name] || id >= r.epochCount) && state.FindEpoch(name.Committee, name.Epoch).IsRestored() {
 			sealed = append(sealed, name)
@@ -184,8 +184,8 @@ func (r *restoreRun) sealEpochs(order *orderRecord, skipped []admin.SkippedEntry
 		}
 	}
 	result.SealedEpochCount = len(sealed)
-	for _, committee := range state.ListCommittees() {
-		if epoch := state.FindEpoch(committee, slices.Max(state.ListEpochNumbers(committee))); epoch.IsRestored() {
+	for _, committee := range state.Epochs.ListCommittees() {
+		if epoch := state.FindEpoch(committee, slices.Max(state.Epochs.ListEpochNumbers(committee))); epoch.IsRestored() {
 			sealed = append(sealed, meshclient.GetEpochName(epoch))
 		}
 	}

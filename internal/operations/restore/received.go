@@ -57,7 +57,7 @@ func (a *Restorer) collectReceivedFiles(ctx context.Context, statuses []meshclie
 // checkProofsLogged fails if the log in state has lost a proof since the registry group's last restore.
 func (r *receivedFiles) checkProofsLogged(state *registry.State) error {
 	for _, proof := range journal.ListNewProofs(state, r.proofs) {
-		if restoreID, wasLogged := r.restoreIDs[proof.PublicKey]; wasLogged && restoreID >= state.GetRestoreID(topology.RegistryGroup) {
+		if restoreID, wasLogged := r.restoreIDs[proof.PublicKey]; wasLogged && restoreID >= state.Groups.GetRestoreID(topology.RegistryGroup) {
 			return fmt.Errorf("%w: its registry log lacks the proof against %s, which it has held according to received-updates/; %s",
 				journal.ErrRolledBack, proof.PublicKey, admin.RollbackAdvice)
 		}

@@ -300,7 +300,7 @@ func (a *Restorer) finishRestore(ctx context.Context, state *registry.State, res
 		return nil, err
 	}
 	if result.MayLackEpochs {
-		result.UnusedEpoch = registry.GetUnusedEpoch(state.GetRestoreID(topology.RegistryGroup))
+		result.UnusedEpoch = registry.GetUnusedEpoch(state.Groups.GetRestoreID(topology.RegistryGroup))
 	}
 	orders, err := a.readUnfinishedOrders()
 	if err != nil {

@@ -50,8 +50,8 @@ func (a *Restorer) FetchSuccessors(ctx context.Context) (*Successors, error) {
 }
 
 func listHighestEpochs(state *registry.State) (epochs []*registry.Epoch) {
-	for _, name := range state.ListCommittees() {
-		epochs = append(epochs, state.FindEpoch(name, slices.Max(state.ListEpochNumbers(name))))
+	for _, name := range state.Epochs.ListCommittees() {
+		epochs = append(epochs, state.FindEpoch(name, slices.Max(state.Epochs.ListEpochNumbers(name))))
 	}
 	return epochs
 }
@@ -140,7 +140,7 @@ func (a *Restorer) saveRestoreFiles(state *registry.State, result *Result) error
 	if err != nil {
 		return err
 	}
-	result.ResultFile = filepath.Join(directory, fmt.Sprintf(restoreResultFormat, state.GetHighestRestoreID()))
+	result.ResultFile = filepath.Join(directory, fmt.Sprintf(restoreResultFormat, state.Groups.GetHighestRestoreID()))
 	content, err := json.MarshalIndent(result, "", "  ")
 	if err != nil {
 		return err

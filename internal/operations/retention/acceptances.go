@@ -35,10 +35,10 @@ func (a *Pruner) WriteAcceptances(ctx context.Context, query AcceptanceQuery, ou
 	e.result.Path = "the acceptances"
 	committees, names, hasCompactedEpoch := []string{query.Committee}, map[meshclient.EpochName]uint32{}, false
 	if query.Committee == "" {
-		committees = state.ListCommittees()
+		committees = state.Epochs.ListCommittees()
 	}
 	for _, committee := range committees {
-		numbers := state.ListEpochNumbers(committee)
+		numbers := state.Epochs.ListEpochNumbers(committee)
 		if len(numbers) == 0 {
 			return nil, fmt.Errorf("committee %q is not registered", committee)
 		}

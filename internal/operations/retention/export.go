@@ -155,7 +155,7 @@ func (e *exporter) listLosses(state *registry.State) map[uint32]recordLoss {
 		epoch := state.FindEpochByID(id)
 		loss.lastPrunedRound, loss.isPruned = epoch.GetLastPrunedRound()
 		for _, group := range epoch.RestoredGroups {
-			loss.restoreID = max(loss.restoreID, state.GetRestoreID(group))
+			loss.restoreID = max(loss.restoreID, state.Groups.GetRestoreID(group))
 		}
 		losses[id] = loss
 	}

@@ -151,7 +151,7 @@ func (r *retentionRun) listEpochsUpTo(selected []SupersededEpoch) (epochs []Supe
 	for _, epoch := range selected {
 		highest[epoch.Committee] = max(highest[epoch.Committee], epoch.Epoch)
 	}
-	for id, placement := range r.state.GetPlacements(0) {
+	for id, placement := range r.state.Epochs.GetPlacements(0) {
 		if number, found := highest[placement.Committee]; found && placement.Epoch <= number && id < r.firstNewID {
 			epochs = append(epochs, SupersededEpoch{id: id})
 		}
@@ -161,7 +161,7 @@ func (r *retentionRun) listEpochsUpTo(selected []SupersededEpoch) (epochs []Supe
 
 // narrowSelection is the part of keepUsedEpochs that follows its reads.
 func (r *retentionRun) narrowSelection(result *Result) (kept []SupersededEpoch) {
-	for id := range r.state.GetPlacements(r.firstNewID) {
+	for id := range r.state.Epochs.GetPlacements(r.firstNewID) {
 		r.ages[id] = epochAge{sinceLastMark: math.MaxInt64} // It was not scanned, so it counts as in use, and supersedes nothing.
 	}
 	selected := indexEpochs(result.Epochs)

@@ -30,7 +30,7 @@ type epochSequence []SupersededEpoch
 // its committee's highest epoch that is not entirely sealed, so a sealed mistake supersedes no open epoch.
 func listEpochSequences(state *registry.State) []epochSequence {
 	var unpruned []SupersededEpoch
-	for id, placement := range state.GetPlacements(0) {
+	for id, placement := range state.Epochs.GetPlacements(0) {
 		epoch := state.FindEpochByID(id)
 		unpruned = append(unpruned, SupersededEpoch{
 			EpochName: meshclient.EpochName{Committee: placement.Committee, Epoch: placement.Epoch}, id: id,
@@ -39,7 +39,7 @@ func listEpochSequences(state *registry.State) []epochSequence {
 	}
 	slices.SortFunc(unpruned, func(a, b SupersededEpoch) int { return a.Compare(b.EpochName) })
 	highestOpen := map[string]uint64{}
-	for _, placement := range state.GetCurrentPlacements(0) {
+	for _, placement := range state.Epochs.GetCurrentPlacements(0) {
 		highestOpen[placement.Committee] = max(highestOpen[placement.Committee], placement.Epoch)
 	}
 
@@ -47,7 +47,7 @@ func listEpochSequences(state *registry.State) []epochSequence {
 	startIndex := 0
 	for index, epoch := range unpruned {
 		number, hasOpen := highestOpen[epoch.Committee]
-		if hasOpen && number == epoch.Epoch || !state.HasSuccessor(epoch.Committee, epoch.Epoch) {
+		if hasOpen && number == epoch.Epoch || !state.Epochs.HasSuccessor(epoch.Committee, epoch.Epoch) {
 			if index > startIndex {
 				sequences = append(sequences, unpruned[startIndex:index+1])
 			}

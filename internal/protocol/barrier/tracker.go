@@ -98,10 +98,10 @@ func (e *entryBarriers) recordIfComplete(barrier *barrierState) {
 
 // removeMarked forgets the barriers whose markers are in the log.
 func (e *entryBarriers) removeMarked(state *registry.State) {
-	if state.CountBarriers(e.size) == len(e.barriers) {
+	if state.Barriers.CountWithSize(e.size) == len(e.barriers) {
 		return
 	}
-	isMarked := func(barrier *barrierState) bool { return !state.IsBarrierPending(barrier.id) }
+	isMarked := func(barrier *barrierState) bool { return !state.Barriers.IsPending(barrier.id) }
 	e.barriers, e.completeCount = slices.DeleteFunc(e.barriers, isMarked), 0
 	for _, barrier := range e.barriers {
 		e.recordIfComplete(barrier)
@@ -167,7 +167,7 @@ func (t *Tracker) Reconcile(requestDelay time.Duration) {
 		return len(entry.barriers) == 0
 	})
 	var entry *entryBarriers
-	for _, pending := range h.Registry.ListBarriersAfter(lastID) {
+	for _, pending := range h.Registry.Barriers.ListAfter(lastID) {
 		if entry == nil || entry.size != pending.Size {
 			entry = &entryBarriers{size: pending.Size, since: h.Now, nextSend: h.Now.Add(requestDelay)}
 			t.entries = append(t.entries, entry)

@@ -61,7 +61,7 @@ func (o *operation) isForgery() bool {
 func (c *Coordinator) getFacts(o *operation) verdict.Facts {
 	return verdict.Facts{
 		Epoch:       o.epoch,
-		Relations:   c.host.Registry.Resolve(o.epoch),
+		Relations:   c.host.Registry.Signers.Resolve(o.epoch),
 		Round:       o.Certificate.Round,
 		Valid:       o.statements.Members,
 		Conflicting: o.conflicts.GetConflicting(),

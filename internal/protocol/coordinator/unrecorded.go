@@ -13,7 +13,7 @@ func (c *Coordinator) findOutsiders(o *operation) (registered, unknown clientwir
 			continue
 		}
 		signer := o.Certificate.Signatures[position].PublicKey
-		if _, isRegistered := c.host.Registry.FindSignerID(signer); !isRegistered {
+		if _, isRegistered := c.host.Registry.Signers.FindSignerID(signer); !isRegistered {
 			unknown |= 1 << position
 		} else if !c.log.Proofs.HasVerifiedProof(signer) {
 			registered |= 1 << position

@@ -169,4 +169,4 @@ func (h *Host) DependOn(size uint64) wire.Dependency {
 func (h *Host) FindEpoch(key storage.Key) *registry.Epoch { return h.Registry.FindEpochByID(key.Space) }
 
 // IsRestorePending reports whether the group has a restore order whose seals the registry log lacks.
-func (h *Host) IsRestorePending() bool { return *h.RestoreID > h.Registry.GetRestoreID(h.Group) }
+func (h *Host) IsRestorePending() bool { return *h.RestoreID > h.Registry.Groups.GetRestoreID(h.Group) }

@@ -18,7 +18,7 @@ func (v *View) breaksGroups(signed authority.Signed, current *topology.AddressBo
 	}
 	layout, state := v.host.Layout, v.host.Registry
 	for group := range topology.GroupID(min(current.CountGroups(layout), state.GroupCount())) {
-		isRetired := current.IsRetired(layout, group) && state.IsDrained(group) && state.GetGroupUsage(group).UnprunedEpochCount == 0
+		isRetired := current.IsRetired(layout, group) && state.Groups.IsDrained(group) && state.Groups.GetUsage(group).UnprunedEpochCount == 0
 		if !book.Has(layout.Owner(group, 0)) || isRetired && !book.IsRetired(layout, group) {
 			return true
 		}

@@ -141,7 +141,7 @@ func (v *View) GetBookKeys(node topology.NodeID) topology.KeyState {
 // release issued, all of generation 0, and so no later replacement.
 func (v *View) GetKeys(node topology.NodeID) topology.KeyState {
 	keys := v.GetBookKeys(node)
-	if keys.MinGeneration == 0 && v.host.Registry.IsNodeRevoked(node) {
+	if keys.MinGeneration == 0 && v.host.Registry.Identities.IsNodeRevoked(node) {
 		return topology.KeyState{MinGeneration: 1, AwaitsReplacement: true, MayStillRun: true}
 	}
 	return keys

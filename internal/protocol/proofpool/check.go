@@ -93,7 +93,7 @@ func (p *Pool) checkProof(evidence *certificate.Evidence) error {
 
 // NeedsCheckForEntry reports whether appending an entry with evidence would verify it.
 func (p *Pool) NeedsCheckForEntry(evidence *certificate.Evidence) bool {
-	return p.host.Registry.FindEvidence(evidence.PublicKey) == nil && !p.IsProofVerified(evidence)
+	return p.host.Registry.Signers.FindEvidence(evidence.PublicKey) == nil && !p.IsProofVerified(evidence)
 }
 
 // SelectUnchecked copies the needed proofs that have no result yet.

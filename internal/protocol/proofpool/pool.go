@@ -123,7 +123,7 @@ func (p *Pool) writeProof(proof *pendingProof) {
 
 // IsNewSigner reports whether this node has no verified proof against evidence's signer.
 func (p *Pool) IsNewSigner(evidence *certificate.Evidence) bool {
-	return p.bySigner[evidence.PublicKey] == nil && p.host.Registry.FindEvidence(evidence.PublicKey) == nil
+	return p.bySigner[evidence.PublicKey] == nil && p.host.Registry.Signers.FindEvidence(evidence.PublicKey) == nil
 }
 
 // addProof returns the pool's proof against the signer of the verified evidence,
@@ -198,7 +198,7 @@ func (p *Pool) finishSubmission() {
 // signer, if the pool has one and the registry log has none.
 func (p *Pool) reportProof(evidence *certificate.Evidence) {
 	proof := p.bySigner[evidence.PublicKey]
-	if proof == nil || proof.ownElement != nil || p.host.Registry.FindEvidence(evidence.PublicKey) != nil {
+	if proof == nil || proof.ownElement != nil || p.host.Registry.Signers.FindEvidence(evidence.PublicKey) != nil {
 		return
 	}
 	p.startSubmitting(proof)
@@ -238,7 +238,7 @@ func (p *Pool) IsProofVerified(evidence *certificate.Evidence) bool {
 
 // Reconcile updates the pool after the log has grown.
 func (p *Pool) Reconcile() {
-	logged := p.host.Registry.ListEvidence()
+	logged := p.host.Registry.Signers.ListEvidence()
 	for _, evidence := range logged[p.reconciledCount:] {
 		if evidence.Stored && p.bySigner[evidence.PublicKey] == nil {
 			continue

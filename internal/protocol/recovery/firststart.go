@@ -8,7 +8,7 @@ import (
 // hasLoggedHistory reports whether this node's registry log shows that the disks of group may have had content.
 func (r *Recovery) hasLoggedHistory(group topology.GroupID) bool {
 	state := r.host.Registry
-	return state.GetGroupUsage(group).EpochCount > 0 || group == topology.RegistryGroup && state.Size() > 0
+	return state.Groups.GetUsage(group).EpochCount > 0 || group == topology.RegistryGroup && state.Size() > 0
 }
 
 // hasHistory reports whether any log that the recovery has heard of refutes a first start.

@@ -21,7 +21,7 @@ func (r *Recovery) selectAnswered(isSelected func(slot int) bool) (selected quor
 
 // getReserved returns the peers whose reservations count: no fence, restore or report shows a later state of their nodes.
 func (r *Recovery) getReserved() quorum.Slots {
-	floor := quorum.Incarnation(r.host.Registry.GetRestoreID(r.host.Group))
+	floor := quorum.Incarnation(r.host.Registry.Groups.GetRestoreID(r.host.Group))
 	return r.selectAnswered(func(slot int) bool {
 		return r.run.reservations[slot].Incarnation >= max(r.state.Fenced[slot], floor)
 	}) &^ r.getResumedPeers()

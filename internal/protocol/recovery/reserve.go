@@ -45,7 +45,7 @@ func (r *Recovery) handleReserveReply(slot int, m *wire.ReserveReply) {
 		if m.Trust.IsKnownStale() {
 			a.abandonedStale |= bitset.Only(slot)
 		}
-		if m.Log.RestoreID > h.Registry.GetRestoreID(h.Group) {
+		if m.Log.RestoreID > h.Registry.Groups.GetRestoreID(h.Group) {
 			a.laterRestored |= bitset.Only(slot)
 		}
 		return

@@ -26,7 +26,7 @@ func (r *Recovery) BeginRestore(signed authority.Signed) error {
 	if err := registry.CheckRestoreValue("the order's ID or minimum incarnation", max(order.ID, order.MinIncarnation), r.host.Now); err != nil {
 		return err
 	}
-	if logged := r.host.Registry.GetRestoreID(order.Group); order.ID <= logged {
+	if logged := r.host.Registry.Groups.GetRestoreID(order.Group); order.ID <= logged {
 		// The logged restore would count as this one's seal.
 		return fmt.Errorf("restore order has ID %d, expected one above the logged restore %d", order.ID, logged)
 	}
@@ -50,11 +50,11 @@ func (r *Recovery) BeginRestore(signed authority.Signed) error {
 // restore exceeds the floor and the order's MinIncarnation, and every earlier one is below
 // one of them (see registry.MinRestoreIDStep). Such a backup is then an ordinary old disk.
 func (r *Recovery) getIncarnationFloor() quorum.Incarnation {
-	return quorum.Incarnation(max(r.state.RestoreID, r.host.Registry.GetRestoreID(r.host.Group)))
+	return quorum.Incarnation(max(r.state.RestoreID, r.host.Registry.Groups.GetRestoreID(r.host.Group)))
 }
 
 func (r *Recovery) buildLogHead(receiver topology.GroupID) wire.LogHead {
-	return wire.LogHead{Checkpoint: r.host.Registry.Checkpoint(), RestoreID: r.host.Registry.GetRestoreID(receiver)}
+	return wire.LogHead{Checkpoint: r.host.Registry.Checkpoint(), RestoreID: r.host.Registry.Groups.GetRestoreID(receiver)}
 }
 
 // isAbandoned reports whether a log has forked from this node's before the group's last restore. Its disk may have
@@ -63,7 +63,7 @@ func (r *Recovery) buildLogHead(receiver topology.GroupID) wire.LogHead {
 // later restore in the same way until it has that log, because the restore may be a rehearsed one. So does an active node, if that disk is known stale.
 func (r *Recovery) isAbandoned(head wire.LogHead, isKnownStale bool) bool {
 	state, size := r.host.Registry, head.Checkpoint.Size
-	restoreID := state.GetRestoreID(r.host.Group)
+	restoreID := state.Groups.GetRestoreID(r.host.Group)
 	isPrefix := size <= state.Size() && state.CheckpointAt(size) == head.Checkpoint
 	return !isPrefix && (head.RestoreID < restoreID || head.RestoreID > restoreID && (isKnownStale || !r.host.Active))
 }
@@ -71,6 +71,6 @@ func (r *Recovery) isAbandoned(head wire.LogHead, isKnownStale bool) bool {
 // hasMissedRestore reports whether the log has a restore that came after the disk's last active incarnation, and whose order did not
 // name the disk. Another disk then took the node's place, and its fences may all be on owners that are down.
 func (r *Recovery) hasMissedRestore() bool {
-	s, logged := &r.state, r.host.Registry.GetRestoreID(r.host.Group)
+	s, logged := &r.state, r.host.Registry.Groups.GetRestoreID(r.host.Group)
 	return logged > s.OrderID && uint64(s.Progress.Incarnation) < logged
 }

@@ -87,7 +87,7 @@ func (d *Disk) upgradeState(h *host.Host, anchored []wire.Progress) {
 	s := &d.state
 	*s, d.EarlierBoots, d.EarlierCursors = earlier.state, earlier.boots, earlier.cursors
 	// The first release's incarnations did not exceed the IDs of its restores.
-	s.OrderID = h.Registry.GetRestoreID(h.Group)
+	s.OrderID = h.Registry.Groups.GetRestoreID(h.Group)
 	if d.WasActive = s.recordStop(h); !d.WasActive {
 		var interrupted earlierStarts
 		if h.Load(earlierStartsKey, &interrupted) && interrupted.incarnation == s.Progress.Incarnation {

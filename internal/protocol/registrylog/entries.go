@@ -102,9 +102,9 @@ func (e *EntryStore) replayEntries() {
 			e.successor.mustErase = true
 			return
 		}
-		restoreID := h.Registry.GetRestoreID(topology.RegistryGroup)
+		restoreID := h.Registry.Groups.GetRestoreID(topology.RegistryGroup)
 		e.replayEntry(entry.Data)
-		if h.Registry.GetRestoreID(topology.RegistryGroup) != restoreID {
+		if h.Registry.Groups.GetRestoreID(topology.RegistryGroup) != restoreID {
 			restoreSize = h.Registry.Size()
 		}
 	}
@@ -217,7 +217,7 @@ func (e *ObsoleteLogError) Unwrap() error { return e.error }
 
 func (e *EntryStore) failAsObsolete(cause error, restoreID uint64) {
 	proofs := e.proofs.ListUnloggedProofs()
-	for _, logged := range e.host.Registry.ListEvidence() {
+	for _, logged := range e.host.Registry.Signers.ListEvidence() {
 		proofs = append(proofs, logged.Evidence)
 	}
 	e.host.Fail(&ObsoleteLogError{fmt.Errorf("%w: %w", host.ErrObsoleteDisk, cause), proofs, restoreID})

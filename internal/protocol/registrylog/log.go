@@ -142,12 +142,12 @@ func (l *Log) Flush() {
 // it at a peer. Otherwise the node would endorse anything in that range.
 func (l *Log) pruneStore() {
 	state := l.host.Registry
-	if state.GetPruneVersion() == l.pruneVersion {
+	if state.Epochs.GetPruneVersion() == l.pruneVersion {
 		return
 	}
-	l.pruneVersion = state.GetPruneVersion()
+	l.pruneVersion = state.Epochs.GetPruneVersion()
 	var pruned storage.KeySet
-	for _, stored := range state.ListStoredPrunes() {
+	for _, stored := range state.Epochs.ListStoredPrunes() {
 		pruned = append(pruned, storage.KeyRange{FirstSpace: stored.FirstID, LastSpace: stored.LastID, ThroughRound: stored.ThroughRound})
 	}
 	// A crash must not leave records deleted and the entry that seals them lost.

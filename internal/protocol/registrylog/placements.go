@@ -41,8 +41,8 @@ func (v rawValue) Code(c *codec.Coder) { c.Array(v) }
 // recordPlacements queues for saving the placements of the epochs from firstID on, which the
 // last entry registered. An empty list replaces that of any abandoned entry with the same index.
 func (e *EntryStore) recordPlacements(firstID uint32) {
-	state, record := e.host.Registry, placementRecord{offset: e.host.Registry.CountEpochsBelow(firstID)}
-	for _, placement := range state.GetPlacements(firstID) {
+	state, record := e.host.Registry, placementRecord{offset: e.host.Registry.Epochs.CountEpochsBelow(firstID)}
+	for _, placement := range state.Epochs.GetPlacements(firstID) {
 		record.placements = append(record.placements, placement)
 	}
 	e.unsavedPlacements = append(e.unsavedPlacements, unsavedValue{getPlacementKey(state.Size() - 1), codec.Append(nil, &record)})
@@ -65,9 +65,9 @@ type PlacementReader struct {
 // NewPlacementReader returns a reader of the epochs that are registered now, except the first offset.
 func (e *EntryStore) NewPlacementReader(offset uint32) *PlacementReader {
 	state := e.host.Registry
-	reader := &PlacementReader{store: e.host.Store, offset: offset, endOffset: state.CountRegisteredEpochs(), logSize: state.Size()}
+	reader := &PlacementReader{store: e.host.Store, offset: offset, endOffset: state.Epochs.CountRegisteredEpochs(), logSize: state.Size()}
 	if offset < reader.endOffset {
-		reader.entryIndex = state.FindRegistration(state.FindEpochID(offset))
+		reader.entryIndex = state.FindRegistration(state.Epochs.FindEpochID(offset))
 	}
 	return reader
 }

@@ -71,7 +71,7 @@ func (l *Log) describeEntries(start uint64, entries [][]byte) *wire.LogEntries {
 	state := l.host.Registry
 	return &wire.LogEntries{
 		Start: state.CheckpointAt(start), Entries: entries, Latest: state.Checkpoint(),
-		RestoreID: max(l.getRegistryRestoreID(), state.GetRestoreID(l.host.Group)), IsConfirmed: l.isLogConfirmed(),
+		RestoreID: max(l.getRegistryRestoreID(), state.Groups.GetRestoreID(l.host.Group)), IsConfirmed: l.isLogConfirmed(),
 		IsUnchecked: l.IsUnchecked(),
 	}
 }

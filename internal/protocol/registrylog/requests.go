@@ -18,7 +18,7 @@ const maxSignedUpdateBytes = registry.MaxUpdateBytes + authority.MaxOverheadByte
 func (l *Log) FailWaiters() { l.waiters.failWaiters() }
 
 func checkNoLaterRestore(state *registry.State, maxRestoreID uint64) error {
-	if id := state.GetRestoreID(topology.RegistryGroup); id > maxRestoreID {
+	if id := state.Groups.GetRestoreID(topology.RegistryGroup); id > maxRestoreID {
 		return fmt.Errorf("the update was checked before restore %d of group %d, so its epochs may have been in use before a rollback", id, topology.RegistryGroup)
 	}
 	return nil
@@ -107,6 +107,6 @@ func (l *Log) ImportEvidence(proofs []certificate.Evidence, done func(error)) {
 }
 
 func (l *Log) isQuarantined(signer certificate.PublicKey) bool {
-	logged := l.host.Registry.FindEvidence(signer)
+	logged := l.host.Registry.Signers.FindEvidence(signer)
 	return logged != nil && logged.Stored
 }

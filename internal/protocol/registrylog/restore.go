@@ -56,7 +56,7 @@ func (l *Log) saveOrderID(orderID uint64) {
 
 // getRegistryRestoreID returns the registry group's latest restore that this node's log takes part in.
 func (l *Log) getRegistryRestoreID() uint64 {
-	logged := l.host.Registry.GetRestoreID(topology.RegistryGroup)
+	logged := l.host.Registry.Groups.GetRestoreID(topology.RegistryGroup)
 	if l.host.Group != topology.RegistryGroup {
 		return logged
 	}
@@ -88,7 +88,7 @@ func (l *Log) admitEntries(from host.Peer, m *wire.LogEntries, entries [][]byte)
 	switch {
 	case !l.host.IsRestorePending() || m.IsConfirmed || m.RestoreID >= *h.RestoreID:
 		// A start from a stale disk forgets the pending restore, but not orderID.
-		if !m.IsConfirmed && max(m.RestoreID, h.Registry.GetRestoreID(h.Group)) < s.orderID {
+		if !m.IsConfirmed && max(m.RestoreID, h.Registry.Groups.GetRestoreID(h.Group)) < s.orderID {
 			l.saveOrderID(0)
 		}
 		return true

@@ -50,7 +50,7 @@ func (s *Syncer) SyncComplete(timeout time.Duration, done func(error)) {
 
 func (s *Syncer) wrapWithRestoreCheck(done func(error)) func(error) {
 	return func(err error) {
-		if restoreID := s.restoreID; err == nil && s.host.Registry.GetRestoreID(topology.RegistryGroup) < restoreID {
+		if restoreID := s.restoreID; err == nil && s.host.Registry.Groups.GetRestoreID(topology.RegistryGroup) < restoreID {
 			err = fmt.Errorf("%w: restore %d of the registry group has not finished, so epochs and evidence may be missing", host.ErrUnavailable, restoreID)
 		}
 		done(err)

@@ -41,14 +41,14 @@ type tailState struct {
 // withholdTail loads the registry again, up to the last restore, if the log that it has now may end with abandoned entries.
 func (e *EntryStore) withholdTail() {
 	h, last := e.host, new(StoredEntry)
-	log, restoreID := h.Registry, h.Registry.GetRestoreID(topology.RegistryGroup)
+	log, restoreID := h.Registry, h.Registry.Groups.GetRestoreID(topology.RegistryGroup)
 	if restoreID == 0 || e.successor.mustErase || !h.Store.MayHaveBeenSalvaged() || !h.Load(getEntryKey(log.Size()-1), last) || last.isLinked() {
 		return
 	}
 	register := e.acceptor.Suspend()
 	h.Registry, e.snapshots = registry.NewState(h.Genesis), snapshotState{mustEraseHeader: true}
 	e.recentEntries, e.unsavedPlacements = nil, nil
-	for entry := new(StoredEntry); h.Registry.GetRestoreID(topology.RegistryGroup) != restoreID && h.Load(getEntryKey(h.Registry.Size()), entry); {
+	for entry := new(StoredEntry); h.Registry.Groups.GetRestoreID(topology.RegistryGroup) != restoreID && h.Load(getEntryKey(h.Registry.Size()), entry); {
 		e.replayEntry(entry.Data)
 	}
 	if h.Registry.Size() < log.Size() {

@@ -45,7 +45,7 @@ func (r *Replica) keepsDisputes() bool { return !r.recovery.IsKnownStale() && r.
 // isRefused reports whether an owner with the members in conflicting refuses every certificate within one of sets, now and later.
 func (r *Replica) isRefused(epoch *registry.Epoch, round uint64, sets []bitset.Set, conflicting bitset.Set) bool {
 	return !slices.ContainsFunc(sets, func(members bitset.Set) bool {
-		facts := verdict.Facts{Epoch: epoch, Relations: r.host.Registry.Resolve(epoch), Round: round, Valid: members, Conflicting: conflicting}
+		facts := verdict.Facts{Epoch: epoch, Relations: r.host.Registry.Signers.Resolve(epoch), Round: round, Valid: members, Conflicting: conflicting}
 		return verdict.Evaluate(&facts).Verdict != certificate.VerdictRefuse
 	})
 }

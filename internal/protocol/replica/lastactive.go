@@ -63,8 +63,8 @@ func newLastActiveState(size uint64, evidenceCount int) lastActiveState {
 // captureLastActive must run before a recovery changes the disk.
 func (r *Replica) captureLastActive() {
 	state := r.host.Registry
-	state.StartSealTracking()
-	r.lastActive = newLastActiveState(state.Size(), len(state.ListEvidence()))
+	state.Seals.StartTracking()
+	r.lastActive = newLastActiveState(state.Size(), len(state.Signers.ListEvidence()))
 	r.lastActive.edgeCount, r.lastActive.undoLog.logSize = state.Lineage().EdgeCount(), state.Size()
 }
 
@@ -102,7 +102,7 @@ func (r *Replica) hasOnlyOwnSuccessors() bool {
 }
 
 func (r *Replica) releaseLastActive() {
-	r.host.Registry.StopSealTracking()
+	r.host.Registry.Seals.StopTracking()
 	r.lastActive = lastActiveState{}
 }
 
@@ -127,17 +127,17 @@ func (r *Replica) wasRefused(epoch *registry.Epoch, round uint64, sets []bitset.
 		return isRefused
 	}
 	// The epoch has changed since, so only the facts that are known to be older count.
-	if state.WasSealed(epoch, round) {
+	if state.Seals.WasSealed(epoch, round) {
 		return true
 	}
 	relations := active.relations[epoch.ID]
 	if relations == nil {
-		relations = state.ResolveEdgePrefix(epoch, active.edgeCount)
+		relations = state.Signers.ResolveEdgePrefix(epoch, active.edgeCount)
 		active.relations[epoch.ID] = relations
 	}
-	conflicting |= state.SelectRevokedAt(epoch, active.size)
+	conflicting |= state.Signers.SelectRevokedAt(epoch, active.size)
 	for index := range epoch.Accused.All() {
-		if !slices.Contains(state.ListEvidence()[active.evidenceCount:], state.FindEvidence(epoch.Members[index].PublicKey)) {
+		if !slices.Contains(state.Signers.ListEvidence()[active.evidenceCount:], state.Signers.FindEvidence(epoch.Members[index].PublicKey)) {
 			conflicting |= bitset.Only(index)
 		}
 	}

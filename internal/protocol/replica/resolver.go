@@ -23,7 +23,7 @@ func (r *Replica) IsResolved(epoch *registry.Epoch) bool {
 	if epoch == nil || !r.host.Active {
 		return true
 	}
-	resolution, s := r.host.Registry.StartResolution(epoch), &r.resolver
+	resolution, s := r.host.Registry.Signers.StartResolution(epoch), &r.resolver
 	if resolution == nil {
 		return true
 	}
@@ -41,7 +41,7 @@ func (r *Replica) IsResolved(epoch *registry.Epoch) bool {
 // ResolveLater must follow a false result of IsResolved. It calls done in a later event, when a new parent
 // may have made the result obsolete. It never calls done if it returns false, or if the node fails first.
 func (r *Replica) ResolveLater(epoch *registry.Epoch, done func()) (isQueued bool) {
-	resolution, s := r.host.Registry.StartResolution(epoch), &r.resolver
+	resolution, s := r.host.Registry.Signers.StartResolution(epoch), &r.resolver
 	if s.waiterCount == maxResolutionWaiterCount {
 		return false
 	}
@@ -53,7 +53,7 @@ func (r *Replica) ResolveLater(epoch *registry.Epoch, done func()) (isQueued boo
 func (r *Replica) runResolution(resolution *registry.Resolution) {
 	r.host.Environment.Offload(host.WorkCopy, resolution.Run, func() {
 		s := &r.resolver
-		r.host.Registry.FinishResolution(resolution)
+		r.host.Registry.Signers.FinishResolution(resolution)
 		waiters := s.waiters[resolution]
 		delete(s.waiters, resolution)
 		s.queue[0], s.queue, s.waiterCount = nil, s.queue[1:], s.waiterCount-len(waiters)

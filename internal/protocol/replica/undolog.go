@@ -64,7 +64,7 @@ func (r *Replica) saveUndoLog() {
 	if !isLogChanged && len(undo.unsaved) == 0 {
 		return
 	}
-	for seals, isLast := h.Registry.TakeEarlierSeals(), false; !isLast; undo.entryCount++ {
+	for seals, isLast := h.Registry.Seals.TakeEarlierSeals(), false; !isLast; undo.entryCount++ {
 		count := min(len(seals), maxUndoSealCount)
 		if isLast = count == len(seals); isLast && isLogChanged {
 			undo.logSize = h.Registry.Size()
@@ -94,7 +94,7 @@ func (r *Replica) loadUndoLog() {
 		}
 	}
 	if undo.logSize == h.Registry.Size() {
-		h.Registry.StartSealTracking(seals...)
+		h.Registry.Seals.StartTracking(seals...)
 	} else {
 		undo.logSize = 0 // A crash has split a commit, or an earlier release began the recovery.
 	}

@@ -19,7 +19,7 @@ type verificationState struct {
 }
 
 func (l *List) isRegistered(signed certificate.Signature) bool {
-	_, isRegistered := l.host.Registry.FindSignerID(signed.PublicKey)
+	_, isRegistered := l.host.Registry.Signers.FindSignerID(signed.PublicKey)
 	return isRegistered
 }
 

@@ -82,7 +82,7 @@ func (v *Voter) buildPage(m *clientwire.Lookup) *clientwire.LookupReply {
 	}
 	reply.NextEpochID = reply.EpochCount
 	stripeCount := 0
-	for id, placement := range v.host.Registry.GetCurrentPlacements(m.FirstEpochID) {
+	for id, placement := range v.host.Registry.Epochs.GetCurrentPlacements(m.FirstEpochID) {
 		if stripeCount >= maxPageStripes || len(reply.Placements) == maxPagePlacements {
 			reply.NextEpochID = id
 			break

@@ -56,7 +56,7 @@ func TestMeshWithOtherCommitteesNeedsAConfirmation(t *testing.T) {
 	mesh.RunCommand(2, "load").RequireText(`mesh "local" has other committees (1, such as "load-balancing")`, "--yes")
 	state, err := mesh.OpenAdmin().FetchRegistry(t.Context())
 	meshtest.RequireNoError(t, err)
-	meshtest.RequireEqual(t, "committees", state.ListCommittees(), []string{"load-balancing"})
+	meshtest.RequireEqual(t, "committees", state.Epochs.ListCommittees(), []string{"load-balancing"})
 	runLoad(t, mesh, 200, "--yes")
 }
 

@@ -21,5 +21,5 @@ func ListOtherCommittees(ctx context.Context, meshDirectory string) (mesh string
 	if err != nil {
 		return "", nil, err
 	}
-	return administrator.GetMeshName(), slices.DeleteFunc(state.ListCommittees(), committeeNamePattern.MatchString), nil
+	return administrator.GetMeshName(), slices.DeleteFunc(state.Epochs.ListCommittees(), committeeNamePattern.MatchString), nil
 }

@@ -33,7 +33,7 @@ func (r *Run) RecordSeals(ctx context.Context) {
 		}
 	}
 	for index, declaration := range r.History.Lineage {
-		if node, found := state.Lineage().FindNode(declaration.ID); found && state.GetLineageRevocation(node).IsLogged() {
+		if node, found := state.Lineage().FindNode(declaration.ID); found && state.Signers.GetLineageRevocation(node).IsLogged() {
 			r.History.Revocations = append(r.History.Revocations, history.Revocation{Start: -revocationLeadTime, Lineage: index})
 		}
 	}

@@ -57,7 +57,7 @@ func TestOppositeOrdersGiveOneProof(t *testing.T) {
 		s.repairMesh()
 		s.expectQuarantined(selectSigners(5, 7))
 		for _, n := range s.nodes {
-			for _, logged := range n.getProcess().verifier.Registry.ListEvidence() {
+			for _, logged := range n.getProcess().verifier.Registry.Signers.ListEvidence() {
 				s.expectCanonicalProofs(logged.Evidence)
 			}
 		}
@@ -89,7 +89,7 @@ func TestQuarantineIsIndependentOfOrderAndClocks(t *testing.T) {
 					s.expectVerdict(s.nodes[slot].getProcess().submit(statements), certificate.VerdictRefuse)
 				}
 				s.expectQuarantined(selectSigners(9, 9))
-				s.expectCanonicalProofs(s.checker.log.ListEvidence()[0].Evidence)
+				s.expectCanonicalProofs(s.checker.log.Signers.ListEvidence()[0].Evidence)
 			})
 		})
 	}

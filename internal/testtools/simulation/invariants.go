@@ -23,7 +23,7 @@ func (k *checker) observeUpdate(update *registry.Update) {
 
 // observeLog checks that p's registry log agrees with every log seen so far.
 func (k *checker) observeLog(p *process) {
-	if p.disk.isStray() && p.verifier.Registry.GetRestoreID(0) == rehearsedVersion {
+	if p.disk.isStray() && p.verifier.Registry.Groups.GetRestoreID(0) == rehearsedVersion {
 		return
 	}
 	p.checkAddressBook()
@@ -37,8 +37,8 @@ func (k *checker) observeLog(p *process) {
 	if err := p.verifier.Log.GetSplitView(); err != nil && (p.verifier.Active || k.mesh.restores.abandonedLog == nil) {
 		reportViolation("log agreement", "%s reported a %v", p, err)
 	}
-	if count := len(local.ListEvidence()); local.Size() == k.log.Size() && count != len(k.log.ListEvidence()) {
-		reportViolation("P4", "%s derived %d proofs from the registry log, expected %d", p, count, len(k.log.ListEvidence()))
+	if count := len(local.Signers.ListEvidence()); local.Size() == k.log.Size() && count != len(k.log.Signers.ListEvidence()) {
+		reportViolation("P4", "%s derived %d proofs from the registry log, expected %d", p, count, len(k.log.Signers.ListEvidence()))
 	}
 	// A store that is being set aside writes no more entries, so it cannot extend the checker's log.
 	if local.Size() <= k.log.Size() || errors.Is(p.verifier.Err(), host.ErrObsoleteDisk) {
@@ -58,11 +58,11 @@ func (k *checker) appendEntry(entry []byte) {
 		history.group = k.locateRecord(history.key) // entry may compact the epoch
 	}
 	k.mesh.checkArchived(entry)
-	before := k.log.GetPendingBarriers()
+	before := k.log.Barriers.List()
 	if err := k.log.Append(entry); err != nil {
 		reportViolation("log agreement", "%v", err)
 	}
-	after := k.log.GetPendingBarriers()
+	after := k.log.Barriers.List()
 	for _, barrier := range before {
 		if !slices.ContainsFunc(after, func(pending registry.Barrier) bool { return pending.ID == barrier.ID }) {
 			k.storedBarriers = append(k.storedBarriers, barrier)
@@ -84,7 +84,7 @@ func (k *checker) updateFacts() {
 		return status == registry.UpdateStored
 	})
 	k.addStoredRevocations()
-	for _, evidence := range k.log.ListEvidence() {
+	for _, evidence := range k.log.Signers.ListEvidence() {
 		signer := findSignerByKey(evidence.PublicKey)
 		if k.getOrAddHistory(evidence.Key).equivocators&signer == 0 {
 			reportViolation("evidence", "signer %d is accused, but signed one digest for %s", signer.First(), evidence.Key)
@@ -177,7 +177,7 @@ func (k *checker) checkSettled() error {
 	if err := cmp.Or(k.mesh.checkCopiesSettled(), k.mesh.checkServicesIdle()); err != nil {
 		return err
 	}
-	if pending := k.log.GetPendingBarriers(); len(pending) > 0 {
+	if pending := k.log.Barriers.List(); len(pending) > 0 {
 		return fmt.Errorf("barrier %d is pending", pending[0].ID)
 	}
 	for _, history := range k.histories {

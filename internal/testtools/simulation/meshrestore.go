@@ -238,7 +238,7 @@ func (g *faultGenerator) startAbandonedBackup(p *process) {
 func (p *process) isAwaitingSeals() bool {
 	v, ordered := p.verifier, p.mesh.restores.ordered[p.disk]
 	isCovered := ordered != nil && (v.Group != topology.RegistryGroup || ordered == p)
-	return !isCovered && *v.RestoreID > v.Registry.GetRestoreID(v.Group)
+	return !isCovered && *v.RestoreID > v.Registry.Groups.GetRestoreID(v.Group)
 }
 
 // hasOrphans reports whether an abandoned image has a record without the entry of log that assigns its epoch ID.

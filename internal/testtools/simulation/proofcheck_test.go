@@ -53,7 +53,7 @@ func TestSubmittedProofAppliesAndIsSavedBeforeItsCheck(t *testing.T) {
 		n.getProcess().submitProofs(s.declareEquivocation(1))
 		s.runFor(shortWait)
 		v := n.getProcess().verifier
-		if len(v.Log.Proofs.ListVerifiedProofs(math.MaxInt)) > 0 || len(v.Registry.ListEvidence()) > 0 {
+		if len(v.Log.Proofs.ListVerifiedProofs(math.MaxInt)) > 0 || len(v.Registry.Signers.ListEvidence()) > 0 {
 			reportViolation("evidence", "a proof took full effect before its check")
 		}
 		if excluded := v.Log.Proofs.GetUnlogged(v.Registry.FindEpoch(scenarioKey.Committee, scenarioKey.Epoch)); excluded != 1 {

@@ -21,7 +21,7 @@ func (m *mesh) listUnretiredNodes() []*node {
 // buildPrunesOfGroups seals and prunes every epoch that has a stripe on one of groups.
 func (m *mesh) buildPrunesOfGroups(groups []topology.GroupID) *registry.Update {
 	var ranges []registry.Range
-	for _, placement := range m.checker.log.GetPlacements(0) {
+	for _, placement := range m.checker.log.Epochs.GetPlacements(0) {
 		if slices.ContainsFunc(groups, func(group topology.GroupID) bool { return slices.Contains(placement.Stripes, group) }) {
 			ranges = append(ranges, registry.Range{Committee: placement.Committee, Epoch: placement.Epoch, ThroughRound: registry.AllRounds})
 		}

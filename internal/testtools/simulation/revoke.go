@@ -33,7 +33,7 @@ func (f *facts) selectRevoked() (revoked signerSet) {
 // model's facts, because one barrier covers both a parent and the parent's revocation.
 func (k *checker) addStoredRevocations() {
 	graph := k.log.Lineage()
-	for node, revocation := range k.log.GetLineageRevocations(0) {
+	for node, revocation := range k.log.Signers.GetLineageRevocations(0) {
 		if publicKey, isSigner := graph.GetPublicKey(node); isSigner && revocation.Stored {
 			k.stored.revoked |= findSignerByKey(publicKey)
 		}

@@ -181,7 +181,7 @@ func (s *scenario) expectQuarantined(expected signerSet) {
 	s.waitUntilSettled()
 	for _, n := range s.nodes {
 		var actual signerSet
-		proofs := n.getProcess().verifier.Registry.ListEvidence()
+		proofs := n.getProcess().verifier.Registry.Signers.ListEvidence()
 		for _, proof := range proofs {
 			if proof.Stored {
 				actual |= findSignerByKey(proof.PublicKey)

@@ -81,7 +81,7 @@ func TestSnapshotKeepsEvidenceAndPendingBarriers(t *testing.T) {
 		s.expectVerdict(s.getKeyOwners()[0].getProcess().submit(certificateX), certificate.VerdictAccept)
 		s.expectVerdict(s.getKeyOwners()[0].getProcess().submit(certificateY), certificate.VerdictRefuse)
 		s.appendUntilSnapshot()
-		if len(s.checker.log.GetPendingBarriers()) == 0 {
+		if len(s.checker.log.Barriers.List()) == 0 {
 			t.Fatal("no barrier is pending, so the scenario did not reach its situation")
 		}
 		s.restartSequentially(s.nodes...)

@@ -157,7 +157,7 @@ func TestRefillsCannotOutrunTheCopyOfStatements(t *testing.T) {
 // requireEvidence is expectQuarantined, but reports a missing proof as a violation.
 func (s *scenario) requireEvidence(expected signerSet) {
 	s.waitUntilSettled()
-	if count := len(s.checker.log.ListEvidence()); count < expected.Count() {
+	if count := len(s.checker.log.Signers.ListEvidence()); count < expected.Count() {
 		reportViolation("evidence", "the registry log has %d proofs, expected %d", count, expected.Count())
 	}
 	s.expectQuarantined(expected)

@@ -62,7 +62,7 @@ func (l *Log) AppendEntry(entry registry.Entry) {
 // ListEpochs returns the epochs that are not compacted, in registration order.
 func (l *Log) ListEpochs() []*registry.Epoch {
 	var epochs []*registry.Epoch
-	for id := range l.GetPlacements(0) {
+	for id := range l.Epochs.GetPlacements(0) {
 		epochs = append(epochs, l.FindEpochByID(id))
 	}
 	return epochs
@@ -90,7 +90,7 @@ func (l *Log) GetStatus(update *registry.Update) registry.UpdateStatus {
 // CompleteBarriers appends a marker for every pending barrier.
 func (l *Log) CompleteBarriers() {
 	l.t.Helper()
-	for _, barrier := range l.GetPendingBarriers() {
+	for _, barrier := range l.Barriers.List() {
 		l.AppendEntry(registry.Entry{Markers: []uint64{barrier.ID}})
 	}
 }

@@ -115,7 +115,7 @@ func (a *Acceptor) AdoptHighestPromise(other *wire.AcceptorState) {
 	}},
 	{"pruning before the barrier", []edit{
 		{"model/registry/listing.go", "row.closure.Value().stored.pruned; pruned", "row.closure.Value().logged.pruned; pruned"},
-		{"model/registry/apply.go", "next.stored.pruned != row.closure.Value().stored.pruned", "next.logged.pruned != row.closure.Value().logged.pruned"},
+		{"model/registry/table.go", "next.stored.pruned != row.closure.Value().stored.pruned", "next.logged.pruned != row.closure.Value().logged.pruned"},
 	}},
 	{"no witnesses", []edit{
 		{"protocol/recovery/witness.go", "for offset := range witnessCount {", "for offset := range witnessCount * 0 {"},

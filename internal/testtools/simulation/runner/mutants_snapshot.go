@@ -18,13 +18,13 @@ func init() {
 			{"protocol/registrylog/snapshot.go", "if !e.host.Load(getEntryKey(lastIndex), &entry) || state", "if e.host.Load(getEntryKey(lastIndex), &entry) && state"},
 		}},
 		mutant{"registry snapshot: without evidence", []edit{
-			{"model/registry/snapshot.go", "setMapEntry(&s.evidenceBySigner, logged.PublicKey, logged)", ""},
+			{"model/registry/snapshot.go", "setMapEntry(&t.evidenceBySigner, logged.PublicKey, logged)", ""},
 		}},
 		mutant{"registry snapshot: without pending barriers", []edit{
-			{"model/registry/snapshot.go", "codePointers(c, &s.barriers, func(barrier *pendingBarrier) { s.codeBarrier(barrier, c) })", ""},
+			{"model/registry/snapshot.go", "codePointers(c, &s.Barriers.pending, func(barrier *pendingBarrier) { s.Barriers.codeBarrier(barrier, &s.Signers, c) })", ""},
 		}},
 		mutant{"registry snapshot: without the signers' committees", []edit{
-			{"model/registry/snapshot.go", "s.memberships.rebuild(&s.epochs)", ""},
+			{"model/registry/snapshot.go", "s.Epochs.memberships.rebuild(&s.Epochs)", ""},
 		}},
 		mutant{"registry snapshot: without compacted epochs", []edit{
 			{"model/registry/snapshot_table.go", "committee.compacted.Code(c)", ""},

@@ -12,7 +12,7 @@ func init() {
 			{"protocol/statements/table.go", "saved.HeadDigest[:], signature.Signature[:]", "saved.HeadDigest[:]"},
 		}},
 		mutant{"void: a dispute on a seal that an interrupted recovery has copied", []edit{
-			{"protocol/replica/undolog.go", "StartSealTracking(seals...)", "StartSealTracking(seals[:0]...)"},
+			{"protocol/replica/undolog.go", "StartTracking(seals...)", "StartTracking(seals[:0]...)"},
 		}},
 	)
 	progressMutants = append(progressMutants,

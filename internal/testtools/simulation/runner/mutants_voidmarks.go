@@ -18,7 +18,7 @@ func init() {
 			{"protocol/replica/lastactive.go", "[active.evidenceCount:]", "[:0]"},
 		}},
 		mutant{"void: a dispute on a seal that a recovery has copied", []edit{
-			{"protocol/replica/lastactive.go", "state.WasSealed(epoch, round)", "epoch.IsSealed(round)"},
+			{"protocol/replica/lastactive.go", "state.Seals.WasSealed(epoch, round)", "epoch.IsSealed(round)"},
 		}},
 		mutant{"void: a dispute on parents that a recovery has copied", []edit{
 			{"model/lineage/edgeprefix.go", "int(next) <= edgeCount", "true"},
