@@ -71,3 +71,7 @@ host withheld so much that its latencies compare with nothing. One load machine 
 **The second slice's timeouts** came at the restart: 851 within 20 s, 793 of all in one group, and most in three separate seconds, from all shards alike. The restarted machines lost up to 66% of their CPU time, abandoned 215,000 handshakes,
 and needed 35 and 52 s to finish their recovery. The other four owners should have sufficed. But if one of them held a call as overloaded, the call waited for the handshakes instead of being repeated,
 until its timeout. A unit test shows that, and it is fixed. The summaries have no reasons for holds, so that it caused these timeouts is an inference, and no slice has run since.
+
+## A third slice
+
+The question: with little steal time, do the fixes for congested paths and for held calls remove the two collapses and the timeouts? It also shows whether the hosts are quiet enough for the whole run.
