@@ -22,11 +22,13 @@ type Summary struct {
 
 	Findings        Findings
 	UnresolvedCount int
-	// Timeline and Groups count the new certificates, and AffectedTimeline those of Report.Affected.
-	Timeline, AffectedTimeline, Groups, Kinds Tallies
-	SendLag                                   Histogram
-	GeneratorCPU                              time.Duration
-	Usage                                     []NodeUsage
+	// Timeline counts the new certificates, and AffectedTimeline those of Report.Affected.
+	Timeline, AffectedTimeline, Kinds Tallies
+	// GroupTimelines counts the new certificates by group, and then by window of groupWindowSeconds.
+	GroupTimelines []Tallies
+	SendLag        Histogram
+	GeneratorCPU   time.Duration
+	Usage          []NodeUsage
 
 	// SharedOperations are all operations of SharedCommittees: those that got a conflict or a spray.
 	// Other shards may use the same keys. Any other key is this shard's alone.
@@ -34,6 +36,25 @@ type Summary struct {
 	SharedCommittees []SharedCommittee
 	// Equivocators has each planned equivocator that an answer of this shard mentions or should mention.
 	Equivocators []EquivocatorTimes
+}
+
+// groupWindowSeconds keeps the timelines of 100 groups within about 200 KB for a run of five minutes.
+const groupWindowSeconds = 10
+
+// getGroupTimeline extends GroupTimelines to group, if needed.
+func (s *Summary) getGroupTimeline(group int) *Tallies {
+	for len(s.GroupTimelines) <= group {
+		s.GroupTimelines = append(s.GroupTimelines, nil)
+	}
+	return &s.GroupTimelines[group]
+}
+
+// sumGroups returns each group's tally of the windows that are entirely within phase.
+func (s *Summary) sumGroups(phase Phase) (groups Tallies) {
+	for _, timeline := range s.GroupTimelines {
+		groups = append(groups, *timeline.sumRange((phase.Start+groupWindowSeconds-1)/groupWindowSeconds, phase.End/groupWindowSeconds))
+	}
+	return groups
 }
 
 // SharedCommittee is the element of Population.Committees at Index.
@@ -93,7 +114,7 @@ func (s *Summary) addTallies(h *History, affectedGroups map[topology.GroupID]boo
 		}
 		if operation.Kind == KindNew {
 			s.Timeline.addToTimeline(operation, h.TimedStart)
-			s.Groups.getTally(int(operation.Group)).addOperation(operation)
+			s.getGroupTimeline(int(operation.Group)).getTally(findSecond(operation.Scheduled-h.TimedStart) / groupWindowSeconds).addOperation(operation)
 			if operation.IsAccepted() {
 				s.Elapsed = max(s.Elapsed, operation.End-h.TimedStart)
 			}

@@ -101,7 +101,7 @@ func (s *Summary) validate() error {
 	if len(s.Kinds) > int(kindCount) {
 		return fmt.Errorf("the summary has %d kinds of request, expected at most %d", len(s.Kinds), kindCount)
 	}
-	for _, tally := range slices.Concat(s.Timeline, s.AffectedTimeline, s.Groups, s.Kinds, Tallies{{Histogram: s.SendLag}}) {
+	for _, tally := range slices.Concat(s.Timeline, s.AffectedTimeline, slices.Concat(s.GroupTimelines...), s.Kinds, Tallies{{Histogram: s.SendLag}}) {
 		if err := tally.validate(); err != nil {
 			return err
 		}

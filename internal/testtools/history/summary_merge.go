@@ -17,7 +17,7 @@ type Phase struct {
 	End   int    `json:"endSecond"`
 }
 
-var anyTime = Phase{End: maxTimelineSeconds + 1}
+var anyTime = Phase{End: maxTimelineSeconds + groupWindowSeconds}
 
 // ParsePhases parses texts of the form NAME:START-END.
 func ParsePhases(texts []string) (phases []Phase, err error) {
@@ -41,6 +41,8 @@ type PhaseFigures struct {
 	ConflictToStored Distribution `json:"conflictToStored"`
 	// Shards compares the shards' p99s.
 	Shards Spread `json:"shards"`
+	// Groups compares the groups' p99s, over the whole windows of groupWindowSeconds that the phase contains.
+	Groups Spread `json:"groups"`
 }
 
 // Spread compares the p99s of several shards or groups.
@@ -50,6 +52,8 @@ type Spread struct {
 	MaxP99Ms    float64 `json:"maxP99Ms"`
 	// Slowest is the index of the shard or group with MaxP99Ms.
 	Slowest int `json:"slowest"`
+	// P99sMs has the p99 of each shard or group, and 0 for one without requests.
+	P99sMs []float64 `json:"p99sMs"`
 }
 
 func computeSpread(tallies Tallies) Spread {
@@ -58,8 +62,10 @@ func computeSpread(tallies Tallies) Spread {
 		p99Ms float64
 	}
 	var entries []entry
+	p99sMs := make([]float64, len(tallies))
 	for index, tally := range tallies {
 		if distribution := tally.computeDistribution(); distribution.Count > 0 {
+			p99sMs[index] = distribution.P99Ms
 			entries = append(entries, entry{index, distribution.P99Ms})
 		}
 	}
@@ -68,7 +74,7 @@ func computeSpread(tallies Tallies) Spread {
 	}
 	slices.SortStableFunc(entries, func(a, b entry) int { return cmp.Compare(a.p99Ms, b.p99Ms) })
 	slowest := entries[len(entries)-1]
-	return Spread{entries[0].p99Ms, entries[len(entries)/2].p99Ms, slowest.p99Ms, slowest.index}
+	return Spread{entries[0].p99Ms, entries[len(entries)/2].p99Ms, slowest.p99Ms, slowest.index, p99sMs}
 }
 
 // MergedReport is a Report whose percentiles come from histograms, except ConflictToStored.
@@ -89,7 +95,7 @@ func MergeSummaries(summaries []*Summary, clockSkew time.Duration, phases []Phas
 	for _, s := range summaries {
 		total.addFigures(s)
 	}
-	report := &MergedReport{Groups: computeSpread(total.Groups), Report: Report{
+	report := &MergedReport{Groups: computeSpread(total.sumGroups(anyTime)), Report: Report{
 		RunID: first.RunID, MissingShardCount: first.ShardCount - len(summaries), StartUnixMs: first.Origin.Add(first.TimedStart).UnixMilli(),
 		Findings: total.Findings, UnresolvedCount: total.UnresolvedCount,
 		Figures: total.Timeline.computeTimeline(total.Elapsed), Kinds: make(map[string]Figures), SendLag: total.SendLag.computeDistribution(),
@@ -132,7 +138,9 @@ func (s *Summary) addFigures(other *Summary) {
 	s.Elapsed = max(s.Elapsed, other.Elapsed)
 	s.Timeline.mergeTallies(other.Timeline)
 	s.AffectedTimeline.mergeTallies(other.AffectedTimeline)
-	s.Groups.mergeTallies(other.Groups)
+	for group, timeline := range other.GroupTimelines {
+		s.getGroupTimeline(group).mergeTallies(timeline)
+	}
 	s.Kinds.mergeTallies(other.Kinds)
 	s.SendLag.merge(&other.SendLag)
 	s.GeneratorCPU += other.GeneratorCPU
@@ -149,7 +157,7 @@ func (r *MergedReport) addTotals(total, first *Summary, shardCount int) {
 		r.Affected = new(total.AffectedTimeline.computeTimeline(total.Elapsed))
 	}
 	var busiestCount int
-	for _, tally := range total.Groups {
+	for _, tally := range total.sumGroups(anyTime) {
 		busiestCount = max(busiestCount, tally.computeDistribution().Count)
 	}
 	r.BusiestGroupOverMean = computeRatio(float64(busiestCount*first.GroupCount), float64(r.Count))
@@ -169,25 +177,28 @@ func computePhase(phase Phase, total *Summary, summaries []*Summary) PhaseFigure
 	for _, s := range summaries {
 		*byShard.getTally(s.ShardIndex) = *s.Timeline.sumRange(phase.Start, phase.End)
 	}
-	figures.Shards = computeSpread(byShard)
+	figures.Shards, figures.Groups = computeSpread(byShard), computeSpread(total.sumGroups(phase))
 	return figures
 }
 
 // String formats the report for a terminal, without the timelines.
 func (r *MergedReport) String() string {
 	return formatTable(func(table io.Writer) {
-		fmt.Fprintln(table, "PHASE\tSECONDS\tACCEPTED\tUNDECIDED\tP50 MS\tP99 MS\tP99.9 MS\tMAX MS\tAFFECTED P99 MS\tSTORED P50, P99 MS\tSHARDS' P99 MS")
+		fmt.Fprintln(table, "PHASE\tSECONDS\tACCEPTED\tUNDECIDED\tP50 MS\tP99 MS\tP99.9 MS\tMAX MS\tAFFECTED P99 MS\tSTORED P50, P99 MS\tSHARDS' P99 MS\tGROUPS' P99 MS")
 		for _, p := range r.Phases {
 			affected := "-"
 			if p.Affected != nil {
 				affected = fmt.Sprintf("%.2f", p.Affected.P99Ms)
 			}
-			fmt.Fprintf(table, "%s\t%d-%d\t%d\t%d\t%.2f\t%.2f\t%.2f\t%.2f\t%s\t%.0f, %.0f\t%s\n", p.Name, p.Start, p.End, p.AcceptedCount, p.UndecidedCount,
-				p.P50Ms, p.P99Ms, p.P999Ms, p.MaxMs, affected, p.ConflictToStored.P50Ms, p.ConflictToStored.P99Ms, p.Shards.format("shard"))
+			fmt.Fprintf(table, "%s\t%d-%d\t%d\t%d\t%.2f\t%.2f\t%.2f\t%.2f\t%s\t%.0f, %.0f\t%s\t%s\n", p.Name, p.Start, p.End, p.AcceptedCount, p.UndecidedCount,
+				p.P50Ms, p.P99Ms, p.P999Ms, p.MaxMs, affected, p.ConflictToStored.P50Ms, p.ConflictToStored.P99Ms, p.Shards.format("shard"), p.Groups.format("group"))
 		}
 	}) + fmt.Sprintf("Groups' p99 ms: %s\n\n", r.Groups.format("group")) + r.Report.String()
 }
 
 func (s Spread) format(noun string) string {
+	if len(s.P99sMs) == 0 {
+		return "-"
+	}
 	return fmt.Sprintf("min %.1f, median %.1f, max %.1f (%s %d)", s.MinP99Ms, s.MedianP99Ms, s.MaxP99Ms, noun, s.Slowest)
 }

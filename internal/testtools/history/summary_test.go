@@ -230,6 +230,20 @@ func TestMergedFiguresAreThoseOfTheWholeHistories(t *testing.T) {
 	require.Equal(t, "slowest shard", merged.Phases[0].Shards.Slowest, 2)
 }
 
+func TestGroupsAreComparedOverTheWholeWindowsOfAPhase(t *testing.T) {
+	send := func(group topology.GroupID, startMs, latencyMs time.Duration) step {
+		s := sendProbe(startMs, low).withAcceptance(0)
+		s.End, s.Group = s.Start+latencyMs*time.Millisecond, group
+		return s
+	}
+	histories := newRun([]step{send(0, 1000, 9), send(0, 11_000, 2), send(2, 21_000, 7)}, []step{send(2, 1000, 1), send(2, 19_000, 3)})
+	report := mergeShards(t, histories, Phase{"first", 0, 10}, Phase{"second", 1, 29}, Phase{"short", 11, 19})
+	require.Equal(t, "whole run", report.Groups.P99sMs, []float64{9, 0, 7})
+	require.Equal(t, "first window", report.Phases[1].Groups, Spread{MinP99Ms: 1, MedianP99Ms: 9, MaxP99Ms: 9, P99sMs: []float64{9, 0, 1}})
+	require.Equal(t, "second window", report.Phases[2].Groups.P99sMs, []float64{2, 0, 3})
+	require.Equal(t, "no whole window", report.Phases[3].Groups, Spread{})
+}
+
 func TestMergeReportsMissingAndRejectsUnrelatedShards(t *testing.T) {
 	summaries := summarizeShards(t, newRun([]step{acceptedX}, []step{refusedY}))
 	report, err := MergeSummaries(summaries[1:], testClockSkew, nil)
