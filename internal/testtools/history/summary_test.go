@@ -231,9 +231,9 @@ func TestMergedFiguresAreThoseOfTheWholeHistories(t *testing.T) {
 }
 
 func TestGroupsAreComparedOverTheWholeWindowsOfAPhase(t *testing.T) {
-	send := func(group topology.GroupID, startMs, latencyMs time.Duration) step {
-		s := sendProbe(startMs, low).withAcceptance(0)
-		s.End, s.Group = s.Start+latencyMs*time.Millisecond, group
+	send := func(group topology.GroupID, start, latency time.Duration) step {
+		s := sendProbe(start, low).withAcceptance(0)
+		s.End, s.Group = s.Start+latency*time.Millisecond, group
 		return s
 	}
 	histories := newRun([]step{send(0, 1000, 9), send(0, 11_000, 2), send(2, 21_000, 7)}, []step{send(2, 1000, 1), send(2, 19_000, 3)})
