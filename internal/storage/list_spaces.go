@@ -27,7 +27,7 @@ type tailSummary struct {
 	mutex      sync.Mutex
 	start, end Position
 	spaces     spaceSummaries // nil if invalid.
-	rounds     roundBoundsSet
+	rounds     map[uint32][]uint64
 }
 
 // ListSpaces returns, in ascending order, the spaces from first through last that have unpruned keys, in a state that
@@ -65,11 +65,11 @@ func (s *Store) extendTailSummary() (*manifest, error) {
 			continue // The runs may lack a record that is now after durable.
 		}
 		if tail.spaces == nil || tail.start != current.checkpoint {
-			tail.start, tail.end, tail.spaces, tail.rounds = current.checkpoint, current.checkpoint, spaceSummaries{}, roundBoundsSet{}
+			tail.start, tail.end, tail.spaces, tail.rounds = current.checkpoint, current.checkpoint, spaceSummaries{}, map[uint32][]uint64{}
 		}
 		err := current.visitLog(tail.end, durable, func(next record) error {
 			tail.spaces.add(SpaceSummary{next.space, next.round, s.options.GetTimes(next.getKey(), next.value)})
-			tail.rounds.getBounds(next.space).AddRound(next.round)
+			tail.rounds[next.space] = append(tail.rounds[next.space], next.round)
 			return step()
 		})
 		if err == nil {

@@ -71,7 +71,7 @@ once cleared. An identity thus stores 64 forged records per owner and day on ave
 The time is finite because an unverified orphan whose epoch ID goes to another epoch counts as forged, and names an honest client.
 
 **Early votes.** A recovering owner votes at once only above each epoch's highest stored round. A review found that one forgery at round 2^64 - 1 ended that for the epoch, so that two further failures held its new keys.
-Peers list up to eight such rounds separately, but a forger can send more. So an owner also samples any round that is more than 64 per stripe above one that it has checked. The effect remains for that many rounds: removing it needs the highest *authentic* round, and the index has no predecessor search.
+Peers list up to eight such rounds separately, but a forger can send more. So an owner also samples any round that is more than 64 per stripe above one that it has checked. The effect remains for that many rounds: removing it needs the highest *authentic* round, and the index had no predecessor search. [A later change](authentic-round-bounds.md) added one, and removed that sampling rule.
 
 ## Tests
 

@@ -14,7 +14,7 @@ func (c *Coordinator) chooseTreatment(o *operation) precheck.Treatment {
 	if !o.IsPrechecked || o.isRequeued || o.IncludeReceipt || isRepair {
 		return precheck.Verify
 	}
-	return c.auditor.ChooseTreatment(o.Client, o.epoch, o.Certificate.Round)
+	return c.auditor.ChooseTreatment(o.Client, o.epoch)
 }
 
 // mayStoreUnverified reports whether the vote of o is an endorsement that involves no evidence,

@@ -171,8 +171,6 @@ func (c *Coordinator) mergeOwnRecord(o *operation, stored *record.Stored) *wire.
 	if c.mayStoreUnverified(o, stored) {
 		if o.treatment == precheck.Skip {
 			c.auditor.RecordUncheckedVote()
-		} else {
-			c.auditor.RecordSample(o.key)
 		}
 		return c.replica.MergeUnverified(o.epoch, c.buildOwnMerge(o), stored)
 	}

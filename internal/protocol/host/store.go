@@ -14,7 +14,7 @@ import (
 // Store is a key-value log; storage.Store documents the methods. A crash keeps
 // a prefix of the writes, so whatever is durable implies all earlier writes.
 // Only Prefetch, GetCopy, GetFingerprint, HasStored, ScanSummaries, ScanSelected,
-// ReadRecords, ReadRange, ListRoundBounds and GetRelocationEnd may run off the loop.
+// ReadRecords, ReadRange, ListSpaces, VisitRoundsDescending and GetRelocationEnd may run off the loop.
 type Store interface {
 	GetOrigin() storage.Origin
 	ClearOrigin()
@@ -39,7 +39,8 @@ type Store interface {
 	ScanSelected(selection storage.Selection, from storage.ScanCursor, to storage.Position, limit int) ([]storage.Summary, storage.ScanCursor, error)
 	ReadRecords(positions []storage.Position, visit func(key storage.Key, value []byte)) error
 	ReadRange(from, to storage.Position, visit func(storage.Record)) (next storage.Position, err error)
-	ListRoundBounds(first, last uint32) ([]storage.RoundBounds, error)
+	ListSpaces(first, last uint32) ([]storage.SpaceSummary, error)
+	VisitRoundsDescending(space uint32, visit func(round uint64, coversLower bool) bool) error
 	Prune(keys storage.KeySet)
 	GetRelocationEnd() storage.Position
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
@@ -19,9 +20,6 @@ const (
 	SampleDivisor = 64
 	// DatingInterval is how far an epoch's last verified mark may precede its last unverified one. Retention dates epochs by verified marks.
 	DatingInterval = time.Minute
-	// MaxRoundLeadPerStripe, times an epoch's stripe count, is how far an unchecked round may exceed an authentic one.
-	// A recovering owner must copy each key up to its epoch's highest stored round before it votes on it.
-	MaxRoundLeadPerStripe = 64
 )
 
 // Treatment is what an owner does with a request's signatures.
@@ -44,31 +42,29 @@ type Stats struct {
 	ForgerCount int
 }
 
-// Auditor belongs to the event loop.
+// Auditor belongs to the event loop, except for IsForgery.
 type Auditor struct {
 	host     *host.Host
 	verifier signature.BatchVerifier
+	mesh     string
 	forgers  *forgerList
-	// checkedRounds has, by ID, the epochs with a new verified mark in the interval from
-	// intervalStart, and the highest round of each that this owner has since checked and endorsed.
-	checkedRounds      map[uint32]uint64
+	// datedEpochs has the IDs of the epochs with a new verified mark in the interval from intervalStart.
+	datedEpochs        map[uint32]bool
 	intervalStart      time.Time
 	uncheckedVoteCount uint64
 }
 
 // NewAuditor loads the identities that earlier starts have caught.
 func NewAuditor(h *host.Host, verifier signature.BatchVerifier) *Auditor {
-	return &Auditor{host: h, verifier: verifier, forgers: loadForgerList(h), checkedRounds: make(map[uint32]uint64)}
+	return &Auditor{host: h, verifier: verifier, mesh: h.Genesis.Anchor.Mesh, forgers: loadForgerList(h), datedEpochs: make(map[uint32]bool)}
 }
 
-// ChooseTreatment is for a prechecked request of client for round of epoch.
-func (a *Auditor) ChooseTreatment(client string, epoch *registry.Epoch, round uint64) Treatment {
+// ChooseTreatment is for a prechecked request of client in epoch.
+func (a *Auditor) ChooseTreatment(client string, epoch *registry.Epoch) Treatment {
 	a.advanceInterval()
-	switch checkedRound, isDated := a.checkedRounds[epoch.ID]; {
-	case a.IsForger(client), !isDated:
+	switch {
+	case a.IsForger(client), !a.datedEpochs[epoch.ID]:
 		return Verify
-	case round > checkedRound && round-checkedRound > MaxRoundLeadPerStripe*uint64(len(epoch.Stripes)):
-		return Sample
 	case a.host.Random.IntN(SampleDivisor) == 0:
 		return Sample
 	}
@@ -79,21 +75,14 @@ func (a *Auditor) ChooseTreatment(client string, epoch *registry.Epoch, round ui
 func (a *Auditor) advanceInterval() {
 	if start := a.host.Now.Truncate(DatingInterval); !start.Equal(a.intervalStart) {
 		a.intervalStart = start
-		clear(a.checkedRounds)
+		clear(a.datedEpochs)
 	}
 }
 
 // RecordVerifiedMark notes that this owner has just written a new, verified mark at key.
 func (a *Auditor) RecordVerifiedMark(key storage.Key) {
 	a.advanceInterval()
-	a.checkedRounds[key.Space] = max(a.checkedRounds[key.Space], key.Round)
-}
-
-// RecordSample notes that this owner has checked and endorsed a certificate at key.
-func (a *Auditor) RecordSample(key storage.Key) {
-	if checkedRound, isDated := a.checkedRounds[key.Space]; isDated {
-		a.checkedRounds[key.Space] = max(checkedRound, key.Round)
-	}
+	a.datedEpochs[key.Space] = true
 }
 
 // RecordUncheckedVote counts toward Stats.
@@ -131,9 +120,21 @@ func (a *Auditor) Authenticate(key storage.Key, stored *record.Stored, verified 
 		if claims[0].Verified == set.Members {
 			return true
 		}
-		if CheckClaims(a.verifier, a.host.Genesis.Anchor.Mesh, claims); !claims[0].IsAuthentic {
+		if CheckClaims(a.verifier, a.mesh, claims); !claims[0].IsAuthentic {
 			a.ReportForgery(stored.Record.Marks[0].Client, certificate.Key{Committee: epoch.Name, Epoch: epoch.Number, Round: key.Round})
 		}
 		return claims[0].IsAuthentic
 	})
+}
+
+// IsForgery reports whether value, which a store has for round of epoch, is an unverified record with an invalid signature.
+// It may run on any goroutine.
+func (a *Auditor) IsForgery(epoch *registry.Epoch, round uint64, value []byte) bool {
+	var stored record.Stored
+	if codec.Decode(value, &stored) != nil || !stored.IsUnverified {
+		return false
+	}
+	claims := []Claim{{Epoch: epoch, Round: round, Set: &stored.Record.Sets[0]}}
+	CheckClaims(a.verifier, a.mesh, claims)
+	return !claims[0].IsAuthentic
 }

@@ -6,12 +6,13 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/base/pacing"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-// roundScan lists a fenced peer's highest rounds, from the newest epoch to the oldest.
+// roundScan lists a fenced peer's highest authentic rounds, from the newest epoch to the oldest.
 type roundScan struct {
 	// listedCount is the number of spaces, directly below the metadata, that the peer has listed.
 	listedCount uint32
@@ -59,26 +60,55 @@ func (e *earlyKeys) selectListing(first uint32) (listing quorum.Slots) {
 	return listing
 }
 
+// handleRoundScan finds the page's spaces off the event loop, their epochs on it, and then their bounds off it again.
 func (r *Replica) handleRoundScan(from host.Peer, slot int, m *wire.RoundScan) {
-	if m.Boot != r.boot || m.Last >= host.FirstMetadataSpace {
+	h, openCount := r.host, &r.servedRoundScanCounts[slot]
+	if m.Boot != r.boot || m.Last >= host.FirstMetadataSpace || *openCount > 0 {
 		return
 	}
-	reply := &wire.RoundScanReply{CopyHeader: wire.CopyHeader{ID: m.ID}, First: m.First}
-	// Votes wait for this reply, so it does not queue behind the copies.
-	r.serveCopy(host.WorkDisk, from, &r.servedRoundScanCounts[slot], 1, reply, &reply.CopyHeader, func(*pacing.Pacer) error {
-		summaries, err := r.host.Store.ListRoundBounds(m.First, m.Last)
-		if len(summaries) > maxRoundPageLength {
-			summaries = summaries[len(summaries)-maxRoundPageLength:]
-			reply.First = summaries[0].Space
+	*openCount++
+	var spaces []storage.SpaceSummary
+	var err error
+	// Votes wait for the reply, so it does not queue behind the copies.
+	h.Environment.Offload(host.WorkDisk, func() { spaces, err = h.Store.ListSpaces(m.First, m.Last) }, func() {
+		*openCount--
+		reply := &wire.RoundScanReply{CopyHeader: wire.CopyHeader{ID: m.ID}, First: m.First}
+		if len(spaces) > maxRoundPageLength {
+			spaces = spaces[len(spaces)-maxRoundPageLength:]
+			reply.First = spaces[0].Space
 		}
-		for _, summary := range summaries {
-			reply.Highest = append(reply.Highest, storage.Key{Space: summary.Space, Round: summary.Highest})
-			for _, round := range summary.Outliers {
-				reply.Outliers = append(reply.Outliers, storage.Key{Space: summary.Space, Round: round})
+		epochs := make([]*registry.Epoch, len(spaces))
+		for index, summary := range spaces {
+			// A pruned epoch may have lost its members.
+			if epoch := h.Registry.FindEpochByID(summary.Space); epoch != nil && !epoch.IsPruned(summary.HighestRound) {
+				epochs[index] = epoch
 			}
 		}
-		return err
+		r.serveCopy(host.WorkDisk, from, openCount, 1, reply, &reply.CopyHeader, func(job *pacing.Pacer) error {
+			for index := 0; index < len(spaces) && err == nil; index++ {
+				err = r.listAuthenticRounds(reply, spaces[index].Space, epochs[index], job)
+			}
+			return err
+		})
 	})
+}
+
+// listAuthenticRounds adds the bounds of space to reply. It runs off the event loop. Without an epoch, every value counts as a record.
+func (r *Replica) listAuthenticRounds(reply *wire.RoundScanReply, space uint32, epoch *registry.Epoch, job *pacing.Pacer) error {
+	store := r.host.Store
+	visitRounds := func(visit func(uint64, bool) bool) error { return store.VisitRoundsDescending(space, visit) }
+	bounds, err := findRoundBounds(visitRounds, func(round uint64) (bool, error) {
+		job.PauseIfDue()
+		value, err := store.GetCopy(storage.Key{Space: space, Round: round})
+		return epoch == nil || !r.auditor.IsForgery(epoch, round, value), err
+	})
+	if bounds.hasRounds {
+		reply.Highest = append(reply.Highest, storage.Key{Space: space, Round: bounds.highest})
+	}
+	for _, round := range bounds.outliers {
+		reply.Outliers = append(reply.Outliers, storage.Key{Space: space, Round: round})
+	}
+	return err
 }
 
 func (r *Replica) handleRoundScanReply(slot int, m *wire.RoundScanReply) {
@@ -97,7 +127,8 @@ func (r *Replica) handleRoundScanReply(slot int, m *wire.RoundScanReply) {
 		}
 	}
 	s := &e.scans[slot]
-	if s.listedCount, s.request = host.FirstMetadataSpace-m.First, nil; len(m.Highest) == maxRoundPageLength {
+	if m.First > s.request.First {
 		s.width = maxRoundPageLength / 2
 	}
+	s.listedCount, s.request = host.FirstMetadataSpace-m.First, nil
 }

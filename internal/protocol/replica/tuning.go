@@ -20,7 +20,7 @@ const (
 const (
 	// minRoundPageLength and maxRoundPageLength bound the epochs of a RoundScan. The first page is resent until it arrives.
 	minRoundPageLength = 256
-	maxRoundPageLength = 4096
+	maxRoundPageLength = 1024
 	// maxKeyCopyCount and maxKeyWaiterCount bound the memory of requests that wait for peers. Another is dropped.
 	maxKeyCopyCount   = 4096
 	maxKeyWaiterCount = 16

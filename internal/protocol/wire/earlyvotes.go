@@ -26,7 +26,7 @@ func (m *RoundScan) Code(c *codec.Coder) {
 type RoundScanReply struct {
 	CopyHeader
 	First uint32
-	// Highest has a key for each space with records. Only those in Outliers are above it.
+	// Highest has a key for each space with authentic records. Only those in Outliers are above it.
 	Highest, Outliers []locator.Key
 }
 

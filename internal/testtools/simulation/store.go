@@ -290,23 +290,36 @@ func (s *store) ReadRecords(positions []storage.Position, visit func(storage.Key
 	return nil
 }
 
-func (s *store) ListRoundBounds(first, last uint32) (list []storage.RoundBounds, err error) {
+// listDurableRounds returns the unpruned rounds of the spaces from first through last.
+func (s *store) listDurableRounds(first, last uint32) (bySpace map[uint32][]uint64, err error) {
 	if s.isReadFailing {
 		return nil, errInjected
 	}
-	bySpace := make(map[uint32]storage.RoundBounds)
+	bySpace = make(map[uint32][]uint64)
 	for _, stored := range s.records {
 		if key := stored.Key; first <= key.Space && key.Space <= last && stored.Position < s.process.disk.end && !s.pruned.Contains(key) {
-			bounds := bySpace[key.Space]
-			bounds.Space = key.Space
-			bounds.AddRound(key.Round)
-			bySpace[key.Space] = bounds
+			bySpace[key.Space] = append(bySpace[key.Space], key.Round)
 		}
 	}
+	return bySpace, nil
+}
+
+func (s *store) ListSpaces(first, last uint32) (list []storage.SpaceSummary, err error) {
+	bySpace, err := s.listDurableRounds(first, last)
 	for _, space := range slices.Sorted(maps.Keys(bySpace)) {
-		list = append(list, bySpace[space])
+		list = append(list, storage.SpaceSummary{Space: space, HighestRound: slices.Max(bySpace[space])})
 	}
-	return list, nil
+	return list, err
+}
+
+func (s *store) VisitRoundsDescending(space uint32, visit func(uint64, bool) bool) error {
+	bySpace, err := s.listDurableRounds(space, space)
+	for _, round := range slices.Backward(slices.Compact(slices.Sorted(slices.Values(bySpace[space])))) {
+		if !visit(round, false) {
+			break
+		}
+	}
+	return err
 }
 
 func (s *store) Prune(keys storage.KeySet) {

@@ -51,8 +51,14 @@ func init() {
 		mutant{"precheck: a forger that a restart forgets", []edit{
 			{"protocol/precheck/forgers.go", "l.byClient[loaded.client] = loaded", ""},
 		}},
+		mutant{"precheck: an unverified record that does not count as the highest round", []edit{
+			{"protocol/precheck/precheck.go", "return !claims[0].IsAuthentic", "return true"},
+		}},
+		mutant{"precheck: a forgery that hides the rounds below it", []edit{
+			{"protocol/replica/roundbounds.go", "return err == nil", "return false"},
+		}},
 		mutant{"precheck: an epoch that is dated only once", []edit{
-			{"protocol/precheck/precheck.go", "clear(a.checkedRounds)", ""},
+			{"protocol/precheck/precheck.go", "clear(a.datedEpochs)", ""},
 		}},
 		mutant{"precheck: a verified copy that replaces no unverified record", []edit{
 			{"protocol/replica/merge.go", "isChanged || wasUnverified && ", "isChanged || false && wasUnverified && "},
@@ -62,8 +68,8 @@ func init() {
 		mutant{"precheck: a forged orphan as a sample of its epoch", []edit{
 			{"protocol/registrylog/salvage.go", " && !orphan.IsUnverified && ", " && "},
 		}},
-		mutant{"precheck: an unchecked round of any size", []edit{
-			{"protocol/precheck/precheck.go", "case round > checkedRound && ", "case false && round > checkedRound && "},
+		mutant{"precheck: a forgery that counts as the highest round", []edit{
+			{"protocol/precheck/precheck.go", "return !claims[0].IsAuthentic", "return false"},
 		}},
 		mutant{"precheck: a sample that is stored as verified", []edit{
 			{"protocol/precheck/precheck.go", "== 0:\n\t\treturn Sample", "== 0:\n\t\treturn Verify"},
