@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
 // The forgery needs no signer's key. Without it, the group accepts the new key: see TestRefillingOwnerVotesOnNewKeysAfterItsSourcesFail.
@@ -61,6 +62,10 @@ func TestUnverifiedAcceptanceBelowAForgeryGetsNoEarlyVote(t *testing.T) {
 		s.storeUnverifiedAt(buildXAt(acceptedRound), s.nodes...)
 		s.storeUnverifiedAt(forgeSubmission(buildXAt(acceptedRound+1)), s.nodes...)
 		s.refillAndLoseSources(s.nodes[0])
+		key := storage.Key{Space: s.checker.findEpoch(scenarioKey).ID, Round: acceptedRound}
+		if p := s.nodes[0].getProcess(); p.verifier.Replica.IsServingKey(key) {
+			reportViolation("P5", "%s votes on round %d without the mark of its accepted digest", p, acceptedRound)
+		}
 		s.requireReason(s.submitTo(buildXAt(acceptedRound), s.nodes...), certificate.ReasonNoMajority)
 	})
 }
