@@ -31,14 +31,17 @@ func (h *harness) answerRounds(roundCount int, load clientwire.Load) {
 	}
 }
 
-func TestFullWindowSendsTheNewestCallNext(t *testing.T) {
-	h := newConnectedHarness(t)
-	calls := h.startCalls(admission.InitialWindow + 10)
-	require.Equal(t, "the number of open attempts", h.CountOpenAttempts(), admission.InitialWindow)
-	h.endorse(h.takeRequests()[:testReplicas], clientwire.LoadNormal)
-	h.answerRounds(1, clientwire.LoadNormal)
-	require.Equal(t, "isDone of the newest waiting call", calls[len(calls)-1].isDone, true)
-	require.Equal(t, "isDone of the oldest waiting call", calls[admission.InitialWindow].isDone, false)
+func TestFullWindowSendsTheOldestCallNextUnlessThatHasWaitedLong(t *testing.T) {
+	for waitTime, isNewestFirst := range map[time.Duration]bool{200 * time.Millisecond: false, 300 * time.Millisecond: true} {
+		h := newConnectedHarness(t)
+		calls := h.startCalls(admission.InitialWindow + 10)
+		require.Equal(t, "the number of open attempts", h.CountOpenAttempts(), admission.InitialWindow)
+		h.advanceTime(waitTime)
+		h.endorse(h.takeRequests()[:testReplicas], clientwire.LoadNormal)
+		h.answerRounds(1, clientwire.LoadNormal)
+		require.Equal(t, "isDone of the newest waiting call", calls[len(calls)-1].isDone, isNewestFirst)
+		require.Equal(t, "isDone of the oldest waiting call", calls[admission.InitialWindow].isDone, !isNewestFirst)
+	}
 }
 
 func TestWindowShrinksUnderCongestionAndGrowsAgain(t *testing.T) {

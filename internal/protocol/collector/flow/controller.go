@@ -20,14 +20,6 @@ const (
 	Retention = time.Minute
 )
 
-// Waiter is a call in a backlog.
-type Waiter interface {
-	IsFinished() bool
-	GetDeadline() time.Time
-	// Resume routes the call again, unless it no longer waits.
-	Resume()
-}
-
 // Key identifies a flow.
 type Key struct {
 	Group topology.GroupID

@@ -72,7 +72,7 @@ func (f *Flow) expireCreditRequest() {
 }
 
 func (f *Flow) needsCredit() bool {
-	return f.pacer.IsActive() && len(f.backlog) > 0 && !f.hasLightBacklog()
+	return f.pacer.IsActive() && f.backlog.getLength() > 0 && !f.hasLightBacklog()
 }
 
 func (f *Flow) isCreditRequestDue() bool {

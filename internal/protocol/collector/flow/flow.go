@@ -1,7 +1,6 @@
 package flow
 
 import (
-	"slices"
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -32,11 +31,7 @@ type Flow struct {
 	// isResuming is set while calls leave the backlog together. If they are paced, all ask batchOwners.
 	isResuming  bool
 	batchOwners quorum.Slots
-	// backlog is a stack. Under lasting overload a queue would always send the call
-	// that is about to expire, and none would finish in time.
-	backlog []Waiter
-	// sweepSize is the length at which the calls that ended in the backlog are removed.
-	sweepSize int
+	backlog     backlog
 
 	// failure is the cause of the last pause, until an attempt gets a verdict.
 	failure     outcome.Outcome
@@ -71,12 +66,12 @@ func (f *Flow) isPaused() bool {
 
 // hasLightBacklog is false for the backlog that a burst has left. New calls pass that, and it waits for credits.
 func (f *Flow) hasLightBacklog() bool {
-	return len(f.backlog) <= admission.LightBurst && f.pacer.IsLight(f.controller.clock.Now())
+	return f.backlog.getLength() <= admission.LightBurst && f.pacer.IsLight(f.controller.clock.Now())
 }
 
 // mayResume reports whether a call may leave the backlog at getSendTime.
 func (f *Flow) mayResume() bool {
-	return len(f.backlog) > 0 && f.hasRoom() && (f.hasCredit() || !f.needsCredit())
+	return f.backlog.getLength() > 0 && f.hasRoom() && (f.hasCredit() || !f.needsCredit())
 }
 
 // getSendTime returns the time from which an attempt may start if there is room. It is not in the past.
@@ -99,16 +94,8 @@ func (f *Flow) IsPaced() bool { return f.pacer.IsActive() }
 
 // IsBacklogged returns the value for clientwire.VoteRequest.
 func (f *Flow) IsBacklogged() bool {
-	for len(f.backlog) > 0 && f.backlog[len(f.backlog)-1].IsFinished() {
-		f.popBacklog()
-	}
-	return len(f.backlog) >= admission.LightBurst || f.isResuming && f.credits.sentCount > 0
-}
-
-func (f *Flow) popBacklog() (call Waiter) {
-	last := len(f.backlog) - 1
-	call, f.backlog[last], f.backlog = f.backlog[last], nil, f.backlog[:last]
-	return call
+	f.backlog.trimFinished()
+	return f.backlog.getLength() >= admission.LightBurst || f.isResuming && f.credits.sentCount > 0
 }
 
 // Status is a snapshot of a flow.
@@ -120,20 +107,20 @@ type Status struct {
 }
 
 // GetStatus returns the current state.
-func (f *Flow) GetStatus() Status { return Status{f.window.GetSize(), len(f.backlog), f.failure} }
+func (f *Flow) GetStatus() Status {
+	return Status{f.window.GetSize(), f.backlog.getLength(), f.failure}
+}
 
-// AddToBacklog makes call wait for room in the window. With isOrdered it leaves the backlog after
-// the earlier calls, unless the next of those is about to expire.
+// AddToBacklog makes call wait for room in the window. isOrdered means that its producer waits for it, so
+// later calls pass it only once it is about to expire.
 func (f *Flow) AddToBacklog(call Waiter, isOrdered bool) {
-	if len(f.backlog) >= f.sweepSize {
-		f.backlog = slices.DeleteFunc(f.backlog, Waiter.IsFinished)
-		f.sweepSize = 2*len(f.backlog) + 1
+	now, orderedUntil := f.controller.clock.Now(), time.Time{}
+	if isOrdered {
+		orderedUntil = call.GetDeadline().Add(-minOrderedTimeout)
+	} else if !f.IsPaced() {
+		orderedUntil = now.Add(min(call.GetDeadline().Sub(now)/orderedWaitDivisor, maxOrderedWait))
 	}
-	index := len(f.backlog)
-	if isOrdered && index > 0 && f.backlog[index-1].GetDeadline().Sub(f.controller.clock.Now()) >= timing.AttemptTimeout/2 {
-		index = 0
-	}
-	f.backlog = slices.Insert(f.backlog, index, call)
+	f.backlog.add(call, orderedUntil)
 	f.scheduleTimer()
 }
 
@@ -228,7 +215,7 @@ func (f *Flow) scheduleTimer() {
 		clock.SetTimer(&f.timer, clock.Now())
 	case f.mayResume(), f.needsCredit() && f.credits.phase == creditNone && f.openCount == 0:
 		clock.SetTimer(&f.timer, f.getSendTime())
-	case f.credits.phase == creditRequested && len(f.backlog) <= admission.LightBurst && !f.pacer.IsLight(clock.Now()):
+	case f.credits.phase == creditRequested && f.backlog.getLength() <= admission.LightBurst && !f.pacer.IsLight(clock.Now()):
 		clock.SetTimer(&f.timer, timing.GetEarlier(f.credits.deadline, f.pacer.GetLightTime()))
 	case f.credits.phase != creditNone:
 		clock.SetTimer(&f.timer, f.credits.deadline)
@@ -245,13 +232,13 @@ func (f *Flow) HandleTimeout() {
 		return
 	}
 	f.expireCreditRequest()
-	for f.mayResume() && !f.IsFull() {
-		call := f.backlog[len(f.backlog)-1]
-		if !call.IsFinished() && f.wouldExpire(call) {
+	for f.backlog.trimFinished(); f.mayResume() && !f.IsFull(); f.backlog.trimFinished() {
+		index := f.backlog.findNext(f.controller.clock.Now())
+		if f.wouldExpire(f.backlog.entries[index]) {
 			break
 		}
 		f.isResuming = true
-		f.popBacklog().Resume()
+		f.backlog.remove(index).Resume()
 	}
 	f.isResuming, f.batchOwners, f.credits.CallCount = false, 0, 0
 	if f.isCreditRequestDue() {

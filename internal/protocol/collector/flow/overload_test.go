@@ -102,3 +102,14 @@ func TestOverloadKeepsGoodputAndLightClients(t *testing.T) {
 		})
 	}
 }
+
+// The owners' speed varies by 30%, so backlogs form, and rarely empty.
+func TestEveryCallIsDecidedSoonJustBelowTheCapacity(t *testing.T) {
+	const capacity, maxLatency = 3000, 250 * time.Millisecond
+	m := newModel(1, capacity)
+	result := m.offerLoad("client-", overload{clientCount: 4, timeout: 2 * time.Second}, func() float64 { return 0.95 * capacity })
+	m.runUntilIdle()
+	if latency := slices.Max(slices.Concat(result.latencies[:]...)); latency > maxLatency {
+		t.Errorf("the slowest call took %v, expected at most %v", latency, maxLatency)
+	}
+}
