@@ -26,9 +26,12 @@ const (
 	threadsPerBuilder = 4
 	// maxBatchSize bounds the calls that wait for one another in a worker.
 	maxBatchSize = 8
-	// maxQueuedPerThread bounds the wait for a worker to a few milliseconds. Further certificates
-	// are left to the owners, so a process that is short of CPU sends no later than without prechecks.
-	maxQueuedPerThread = 64
+	// Beyond eagerWorkerCount, a worker starts only for queuedPerWorker calls per running one. One certificate
+	// fills the vector lanes poorly, and pays for an inversion that a batch shares.
+	eagerWorkerCount, queuedPerWorker = 2, 4
+	// maxQueuedPerThread bounds the wait for a worker to tens of milliseconds. Further certificates are left to the
+	// owners, which costs the mesh six checks each. So the queue has room for the calls that a stall of the process has delayed.
+	maxQueuedPerThread = 512
 )
 
 // Shared is the Checker of all clients of the process, because they share its CPUs and memory.
@@ -114,7 +117,8 @@ func (c *Checker) enqueue(added request) (isQueued bool) {
 	if len(c.queue) >= maxQueuedPerThread*threadCount {
 		return false
 	}
-	if c.queue = append(c.queue, added); c.workerCount < threadCount {
+	c.queue = append(c.queue, added)
+	if c.workerCount < threadCount && (c.workerCount < eagerWorkerCount || len(c.queue) >= queuedPerWorker*c.workerCount) {
 		c.workerCount++
 		go c.runWorker()
 	}
@@ -136,8 +140,13 @@ func (c *Checker) dequeue(buffer []request) []request {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	count := copy(buffer, c.queue)
-	if c.queue = slices.Delete(c.queue, 0, count); count == 0 {
+	switch clear(c.queue[:count]); count {
+	case 0:
 		c.workerCount--
+	case len(c.queue):
+		c.queue = c.queue[:0]
+	default:
+		c.queue = c.queue[count:]
 	}
 	return buffer[:count]
 }

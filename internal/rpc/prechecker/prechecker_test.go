@@ -10,6 +10,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 const meshName = "test"
@@ -64,11 +65,11 @@ func TestEachCallOfABurstStartsOnceWithItsOwnResult(t *testing.T) {
 		random := rand.New(rand.NewPCG(1, 2))
 		checker, valid, release := newWarmChecker(), signCertificate(0, 1), make(chan struct{})
 		var started sync.WaitGroup
-		for range runtime.GOMAXPROCS(0) {
+		for checker.workerCount < runtime.GOMAXPROCS(0) {
 			checker.CheckLater(&collector.Call{Certificate: valid}, meshName, func(*collector.Call) { <-release })
 			synctest.Wait()
 		}
-		queueCapacity := maxQueuedPerThread * runtime.GOMAXPROCS(0)
+		queueCapacity := maxQueuedPerThread*runtime.GOMAXPROCS(0) - len(checker.queue)
 		for index := range queueCapacity + 1 {
 			signed, expected := *valid, meshName
 			signed.Signatures = append([]certificate.Signature(nil), valid.Signatures[:1+random.IntN(len(valid.Signatures))]...)
@@ -88,6 +89,24 @@ func TestEachCallOfABurstStartsOnceWithItsOwnResult(t *testing.T) {
 		}
 		close(release)
 		started.Wait()
+	})
+}
+
+func TestFewCallsWaitForABatchInsteadOfStartingFurtherWorkers(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2 * eagerWorkerCount))
+	synctest.Test(t, func(t *testing.T) {
+		checker, valid, release := newWarmChecker(), signCertificate(0, 1), make(chan struct{})
+		defer close(release)
+		submitCalls := func(count int) (workerCount int) {
+			for range count {
+				checker.CheckLater(&collector.Call{Certificate: valid}, meshName, func(*collector.Call) { <-release })
+				synctest.Wait()
+			}
+			return checker.workerCount
+		}
+		require.Equal(t, "the workers for the first calls", submitCalls(eagerWorkerCount), eagerWorkerCount)
+		require.Equal(t, "the workers with a short queue", submitCalls(eagerWorkerCount*queuedPerWorker-1), eagerWorkerCount)
+		require.Equal(t, "the workers with a full batch", submitCalls(1), eagerWorkerCount+1)
 	})
 }
 

@@ -55,6 +55,9 @@ type Link struct {
 // IsOpen reports whether l is not nil, and is connecting or connected.
 func (l *Link) IsOpen() bool { return l != nil && !l.isClosed }
 
+// CountOpenRequests returns the number of unanswered requests.
+func (l *Link) CountOpenRequests() int { return l.openCount }
+
 // IsConnected reports whether the handshake of l has succeeded.
 func (l *Link) IsConnected() bool { return l.isConnected }
 
