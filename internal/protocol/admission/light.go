@@ -42,11 +42,15 @@ type fairShares struct {
 // its share. Both limits grow by half of the mean identity's open requests. All other identities are heavy.
 func (f *fairShares) isLight(u *usage) bool {
 	holderCount, burst := f.open.holderCount.Load(), LightBurst
-	if holderCount > maxBurstingIdentities {
+	if f.hasManyIdentities() {
 		burst = 1
 	}
 	allowance := int(f.open.used.Load() / (2 * max(holderCount, 1)))
 	return !u.isBacklogged && u.openCount <= burst+allowance && u.finishRound-f.round <= float64(maxLightExcess+allowance)
+}
+
+func (f *fairShares) hasManyIdentities() bool {
+	return f.open.holderCount.Load() > maxBurstingIdentities
 }
 
 func (f *fairShares) countActive() float64 {

@@ -17,6 +17,8 @@ type Request struct {
 	AttemptID uint64
 	// IsVote is false for a request for a verdict. The others are those of clientwire.VoteRequest.
 	IsVote, IsOptional, IsBacklogged, IsRetry bool
+	// IsPrechecked means that the owner will probably skip the signature checks.
+	IsPrechecked bool
 }
 
 // Key identifies a decision key within one verifier.
@@ -157,7 +159,7 @@ func (q *Queue[T]) Admit(now time.Time, e *Entry[T], request *Request) Decision 
 	switch {
 	case isSprayed && !q.sprays.TakeTurn(now, e.key, Attempt{request.Client, request.AttemptID, request.IsRetry}):
 		return q.reject(now, e, HoldSpray)
-	case request.IsOptional && q.isClassBehind(now, e.Load.IsHeavy):
+	case request.IsOptional && q.shouldDecline(now, e.Load.IsHeavy, request.IsPrechecked):
 		return q.reject(now, e, Decline)
 	case e.isRepeat && !q.hasRoomForRepeat(e):
 		return q.reject(now, e, HoldRepeat)
@@ -174,12 +176,24 @@ func (q *Queue[T]) Admit(now time.Time, e *Entry[T], request *Request) Decision 
 	return Serve
 }
 
-// isClassBehind reports whether a new request would wait long. It does not wait for the other class, if that is heavy.
-func (q *Queue[T]) isClassBehind(now time.Time, isHeavy bool) bool {
-	if isHeavy {
+// shouldDecline reports whether a new optional request would wait too long. It does not wait for the other class, if that is heavy.
+func (q *Queue[T]) shouldDecline(now time.Time, isHeavy, isPrechecked bool) bool {
+	switch {
+	case isPrechecked && !q.shares.hasManyIdentities():
+		return q.getClassQueueTime(now, isHeavy) >= maxPrecheckedOptionalQueueTime
+	case isHeavy:
 		return !q.busySince.IsZero() && now.Sub(q.busySince) >= maxOptionalQueueTime
 	}
-	return q.getQueueTime(now, q.light.peekEntry()) >= maxOptionalQueueTime
+	return q.getClassQueueTime(now, false) >= maxOptionalQueueTime
+}
+
+// getClassQueueTime estimates the wait of a new request.
+func (q *Queue[T]) getClassQueueTime(now time.Time, isHeavy bool) time.Duration {
+	queueTime := q.getQueueTime(now, q.light.peekEntry())
+	if isHeavy {
+		return max(queueTime, q.lastQueueTime)
+	}
+	return queueTime
 }
 
 // hasRoomForRepeat leaves half of a key's requests to identities that have no other.
@@ -207,9 +221,7 @@ func (q *Queue[T]) reject(now time.Time, e *Entry[T], decision Decision) Decisio
 		e.Load.IsHeavy, e.Load.QueueTime = true, max(e.Load.QueueTime, minHeldQueueTime)
 		e.sender.account.ChargeAlways(now, CostShed)
 	} else {
-		if e.Load.QueueTime = q.getQueueTime(now, q.light.peekEntry()); e.Load.IsHeavy {
-			e.Load.QueueTime = max(e.Load.QueueTime, q.lastQueueTime)
-		}
+		e.Load.QueueTime = q.getClassQueueTime(now, e.Load.IsHeavy)
 		e.sender.account.Charge(now, CostReply)
 	}
 	e.Load.FairGap = q.shares.getFairGap(now)

@@ -250,6 +250,34 @@ func TestLightClientOvertakesThousandsOfBackloggedOnes(t *testing.T) {
 	q.requireServedWithin(t, light, 0)
 }
 
+func TestPrecheckedRequestIsDeclinedLaterAmongFewIdentities(t *testing.T) {
+	for _, test := range []struct {
+		identityCount int
+		waitTime      time.Duration
+		expected      Decision
+	}{
+		{16, targetQueueTime, Serve},
+		{16, maxPrecheckedOptionalQueueTime, Decline},
+		{maxBurstingIdentities + 1, maxOptionalQueueTime, Decline},
+	} {
+		for _, isBacklogged := range []bool{false, true} {
+			q := newTestQueue()
+			submit := func(index int, isOptional bool) Decision {
+				request := q.newRequest(fmt.Sprint("client-", index))
+				request.IsPrechecked, request.IsBacklogged, request.IsOptional = true, isBacklogged, isOptional
+				_, decision := q.submit(request)
+				return decision
+			}
+			for index := range test.identityCount {
+				submit(index, false)
+			}
+			q.waitForWorkers(test.waitTime)
+			q.Pop(q.now)
+			require.Equal(t, fmt.Sprintf("the decision for %+v with isBacklogged %t", test, isBacklogged), submit(0, true), test.expected)
+		}
+	}
+}
+
 func TestClientAboveItsShareIsHeavyWhateverItReports(t *testing.T) {
 	q := newTestQueue()
 	var fast, slow *Entry[Request]

@@ -8,6 +8,9 @@ import "time"
 const (
 	// maxOptionalQueueTime is the wait for a worker from which a verifier is congested, and declines optional requests.
 	maxOptionalQueueTime = 10 * time.Millisecond
+	// A prechecked vote costs no more than the later copy of a declined record. So an owner declines one only if it is
+	// far behind the queue time that clients aim for, or if a burst of many identities needs an early signal.
+	maxPrecheckedOptionalQueueTime = 2 * targetQueueTime
 	// A heavy identity's request for a verdict is held after a wait between these, by its priority. The hold
 	// arrives before a Go client abandons its coordinator, at 500 ms.
 	minHeldQueueTime, maxHeldQueueTime = 250 * time.Millisecond, 400 * time.Millisecond

@@ -1,0 +1,41 @@
+# Saturation with prechecks
+
+## Problem
+
+With [prechecks](client-prechecks.md), one group of six on 16 vCPUs stopped at about 55,000 certificates a second, with a quarter of those vCPUs idle. The rules of
+[saturation.md](saturation.md) date from when signatures were 80% of an owner's time. Profiles on eight shared CPUs, without AVX-512, showed:
+
+| Where | Finding |
+|---|---|
+| An owner | Signatures are 19% of its time. The rest of a vote runs on the one event loop, whose profile is flat: the record 19%, sending 11%, admission 9%, the list of signers 7%. |
+| Declines | Comparing and copying a declined record costs as much as a prechecked vote. |
+| The client | Signatures are 45%, writes 20%, and reads with the count of votes 20%. Each call started a worker for its own precheck, up to one per thread. |
+| A stall of the client | The prechecks' queue held 16 ms of calls. The rest went unchecked to the owners, at six checks each, just when the machine was short of CPU. |
+
+## Options
+
+64,000 a second were offered for 3 s, from 16 clients, on a 32-vCPU AMD EPYC without IFMA. The rows alternated three times. **The host withheld 2 to 13% of the CPU time
+in a round, unevenly, so only the best run of each row says much.** All rows but the first have the [new order of the backlog](backlog-order.md). The code is `bench/rejected/saturation-variants.patch`.
+
+| Variant | Thousands of verdicts a second | Verifiers' CPU, µs | Generator's CPU in the best run, µs |
+|---|---|---|--:|
+| Before | 15, 49, 55 | 507, 225, 216 | 189 |
+| The new order alone | 37, 39, 48 | 274, 261, 247 | 195 |
+| The backlog resumes in batches of a sixth of the window; not kept | 51, 53, 51 | 213, 217, 225 | 178 |
+| The client defers its writes | 38, 35, 54 | 274, 251, 205 | 190 |
+| That, and prechecks in batches | 43, 57, 59 | 281, 202, 185 | 169 |
+| **Those two, and no declines of prechecked requests** | 53, 39, 56 | 191, 224, 180 | 170 |
+| Those two, and every client omits the owners that decline; not kept | 41, 59, 43 | 267, 200, 274 | 169 |
+| That, and the batches of the backlog; not kept | 33, 38, 39 | 259, 280, 242 | 149 |
+
+With declines, a disturbed run costs 240 µs or more, probably because the copies fall behind and the owners then both vote and copy. Their best runs also leave copies for after the run.
+Without declines every record is at six owners at once, and a call has two spare votes.
+
+## Decision
+
+| Change | Bound |
+|---|---|
+| An owner declines a prechecked request only from a queue time of 60 ms | That still relieves an owner that is slower than its group. With over 256 identities it declines from 10 ms, because that is the first signal of a [burst](overload-control.md). |
+| A link with 32 open requests defers its frames | An eighth of the open requests, and 2 ms. The variant above counted all open calls of the client, which would delay a gateway with many groups for no gain. |
+| From the third worker on, prechecks wait for a batch | Four calls per running worker |
+| The prechecks' queue is eight times as long | 512 calls per thread; not measured alone |
