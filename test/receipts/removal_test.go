@@ -82,7 +82,7 @@ func TestLimitUnreachableMachinesWithClocksAheadLoseTheirLastReceipts(t *testing
 	mesh.KillNodes(0, 1, 2, 3)
 	files, err := meshdirectory.LoadMesh(mesh.Directory)
 	meshtest.RequireNoError(t, err)
-	files.ClockLag = -time.Hour
+	files.Reports.ClockLag = -time.Hour
 	meshtest.RequireNoError(t, files.RevokeNode(0))
 	meshtest.RequireNoError(t, files.RevokeNode(1))
 	meshtest.RunCommand(t, exitNegative, "receipt", "verify", path, "--ca", getCAPath(mesh)).

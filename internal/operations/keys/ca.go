@@ -127,7 +127,7 @@ func (a *Manager) InstallCertificate(path, directory string) (*IssuedIdentity, e
 	if err != nil {
 		return nil, err
 	}
-	return &IssuedIdentity{Name: leaf.Subject.CommonName, Directory: directory, NotAfter: leaf.NotAfter}, a.Mesh.RecordCertificate(leaf)
+	return &IssuedIdentity{Name: leaf.Subject.CommonName, Directory: directory, NotAfter: leaf.NotAfter}, a.Mesh.GetIssuedIdentities().RecordCertificate(leaf)
 }
 
 // ListCAs returns the trusted CAs, newest first.

@@ -33,7 +33,7 @@ func (a *Manager) fetchUntrustedCallers(ctx context.Context, trust *credentials.
 // certificate of its handshake, so callers may include identities that can reconnect:
 // localNames, and those whose recorded certificate is from the newest CA.
 func (a *Manager) confirmCARetirement(ctx context.Context, trust *credentials.Trust, callers, localNames []string, confirm membership.ConfirmFunc) error {
-	issued, err := a.Mesh.ReadIssuedCertificates()
+	issued, err := a.Mesh.GetIssuedIdentities().ReadCertificates()
 	if err != nil {
 		return err
 	}

@@ -36,7 +36,7 @@ func (a *Manager) IssueIdentity(ctx context.Context, name, directory string, val
 		return nil, fmt.Errorf("identity name %q is revoked permanently; choose another name", name)
 	}
 	mesh := *a.Mesh
-	mesh.CA, mesh.FetchedBooks = mesh.CA.WithValidity(validity), a.FetchSignedBooks(ctx)
+	mesh.CA, mesh.Reports.FetchedBooks = mesh.CA.WithValidity(validity), a.FetchSignedBooks(ctx)
 	if err := mesh.IssueClient(directory, name); err != nil {
 		return nil, err
 	}
@@ -47,7 +47,7 @@ func (a *Manager) IssueIdentity(ctx context.Context, name, directory string, val
 	if err != nil {
 		return nil, err
 	}
-	return &IssuedIdentity{Name: name, Directory: directory, NotAfter: tlsCredentials.NotAfter()}, mesh.RecordCertificate(tlsCredentials.GetLeaf())
+	return &IssuedIdentity{Name: name, Directory: directory, NotAfter: tlsCredentials.NotAfter()}, mesh.GetIssuedIdentities().RecordCertificate(tlsCredentials.GetLeaf())
 }
 
 // RenewIdentities renews the certificates in directories or, if there are none,
@@ -62,7 +62,7 @@ func (a *Manager) RenewIdentities(directories []string, validity time.Duration) 
 		if err != nil {
 			return nil, err
 		}
-		if err := a.Mesh.RecordCertificate(leaf); err != nil {
+		if err := a.Mesh.GetIssuedIdentities().RecordCertificate(leaf); err != nil {
 			return nil, err
 		}
 		renewed[index] = IssuedIdentity{Name: leaf.Subject.CommonName, Directory: directory, NotAfter: leaf.NotAfter}
@@ -116,7 +116,7 @@ func (a *Manager) checkRevokedName(ctx context.Context, name string) (warnings [
 		return nil, err
 	}
 	advice := fmt.Sprintf("to stop a signer, pass the line {\"revoke\": {\"signer\": %q}} to `qcmesh registry apply`", name)
-	isIssued := name == credentials.RoleAdministrator.String() || a.Mesh.HasIssuedClient(name)
+	isIssued := name == credentials.RoleAdministrator.String() || a.Mesh.GetIssuedIdentities().Contains(name)
 	switch _, isLineageID := state.Lineage().FindNode(name); {
 	case isLineageID && isIssued:
 		return []string{fmt.Sprintf("%q is also a lineage ID, and its signatures still count; %s", name, advice)}, nil

@@ -126,7 +126,7 @@ func (a *Manager) certifyGrowth() error {
 		if err != nil {
 			return err
 		}
-		if err := a.Mesh.RecordCertificate(leaf); err != nil {
+		if err := a.Mesh.GetIssuedIdentities().RecordCertificate(leaf); err != nil {
 			return err
 		}
 	}

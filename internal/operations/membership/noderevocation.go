@@ -21,7 +21,7 @@ func (a *Manager) RevokeNode(ctx context.Context, id topology.NodeID, confirm Co
 	}
 	var clientErr error // It must not keep the revocation from the nodes.
 	// Nodes can report a later key than the revoked ones, from another copy of the admin directory.
-	if keys := a.Addresses.Find(id).Keys; keys.AwaitsReplacement && a.Mesh.ReportedGenerations[id] <= keys.MinGeneration {
+	if keys := a.Addresses.Find(id).Keys; keys.AwaitsReplacement && a.Mesh.Reports.ReportedGenerations[id] <= keys.MinGeneration {
 		clientErr = a.Mesh.UpdateClientDirectory()
 	} else if err := a.confirmNodeRevocation(ctx, statuses, id, confirm); err != nil {
 		return nil, err

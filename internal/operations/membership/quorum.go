@@ -28,8 +28,8 @@ func (a *Manager) WaitForQuorum(ctx context.Context, fetch func(context.Context)
 		}
 		return nil
 	})
-	a.Mesh.ClockLag = a.MeasureClockLag(statuses, time.Now())
-	a.Mesh.NodeClocks = meshclient.MeasureNodeClocks(statuses, a.Mesh.ClockLag)
+	a.Mesh.Reports.ClockLag = a.MeasureClockLag(statuses, time.Now())
+	a.Mesh.Reports.NodeClocks = meshclient.MeasureNodeClocks(statuses, a.Mesh.Reports.ClockLag)
 	return statuses, cmp.Or(err, timeoutErr)
 }
 

@@ -268,7 +268,7 @@ func (a *Manager) ReconcileAddressBook(ctx context.Context) ([]meshclient.Status
 	if isMerged {
 		return a.ReconcileAddressBook(ctx)
 	}
-	a.Mesh.IsAddressBookCurrent, a.Mesh.ReportedGenerations = a.isMeshVisible(statuses), a.JoinPossibleGenerations(statuses)
+	a.Mesh.Reports.IsAddressBookCurrent, a.Mesh.Reports.ReportedGenerations = a.isMeshVisible(statuses), a.JoinPossibleGenerations(statuses)
 	return statuses, cmp.Or(err, adoptionErr, ctx.Err())
 }
 

@@ -2,11 +2,7 @@ package meshdirectory
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
@@ -48,14 +44,14 @@ func (m *Mesh) AddNodes(nodeCount int, hosts []Host, publish func() error) (ids 
 	}
 	requested := addition{FormatVersion: additionFormatVersion, NodeCount: nodeCount / layout.Replicas * layout.CountInitialOwners(), Hosts: hosts}
 	err = atomicfile.WithDirectoryLock(adminDirectory, func() error {
-		if err := m.changeAddressBook(func() error { return m.writeAddedNodes(&requested) }); err != nil {
+		if err := m.changeAddressBook(func(c *bookChange) error { return c.writeAddedNodes(&requested) }); err != nil {
 			return err
 		}
 		ids = requested.listNodes(layout)
 		if err := publish(); err != nil {
 			return err
 		}
-		return m.removePendingAddition()
+		return m.getPendingFiles().removeAddition()
 	})
 	return ids, err
 }
@@ -67,73 +63,47 @@ func (m *Mesh) FinishPendingAddition() error {
 		if _, isPending, err := m.FindPendingGroup(); err != nil || !isPending {
 			return err
 		}
-		return m.removePendingAddition()
+		return m.getPendingFiles().removeAddition()
 	})
 }
 
 // FindPendingGroup returns the first group of an interrupted addition whose nodes are in the address book.
 func (m *Mesh) FindPendingGroup() (group topology.GroupID, isPending bool, err error) {
-	pending, err := m.readPendingAddition()
+	pending, err := m.getPendingFiles().readAddition()
 	return topology.GroupID(pending.FirstNode / m.Genesis.Replicas), pending.NodeCount > 0 && pending.FirstNode < len(m.AddressBook.Nodes), err
 }
 
-func (m *Mesh) removePendingAddition() error {
-	if err := os.Remove(m.getPendingAdditionPath()); err != nil {
-		return err
-	}
-	return atomicfile.SyncDirectory(GetAdminDirectory(m.Directory))
-}
-
-func (m *Mesh) getPendingAdditionPath() string {
-	return filepath.Join(GetAdminDirectory(m.Directory), pendingAdditionFile)
-}
-
-// readPendingAddition returns the zero addition if none was interrupted.
-func (m *Mesh) readPendingAddition() (pending addition, err error) {
-	path := m.getPendingAdditionPath()
-	content, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return pending, nil
-	} else if err != nil {
-		return pending, err
-	}
-	if json.Unmarshal(content, &pending) != nil || pending.FormatVersion != additionFormatVersion || pending.FirstNode < 1 {
-		return pending, fmt.Errorf("%s is damaged or not in format version %d; delete it, and check `qcmesh topology`", path, additionFormatVersion)
-	}
-	return pending, nil
-}
-
-// writeAddedNodes extends m.AddressBook, and sets requested.FirstNode.
-func (m *Mesh) writeAddedNodes(requested *addition) error {
-	pending, err := m.readPendingAddition()
+// writeAddedNodes extends the book, and sets requested.FirstNode.
+func (c *bookChange) writeAddedNodes(requested *addition) error {
+	pending, err := c.pending.readAddition()
 	if err != nil {
 		return err
 	}
-	requested.FirstNode = len(m.AddressBook.Nodes)
-	isCommitted := pending.NodeCount > 0 && pending.FirstNode+pending.NodeCount == len(m.AddressBook.Nodes)
+	requested.FirstNode = len(c.book.Nodes)
+	isCommitted := pending.NodeCount > 0 && pending.FirstNode+pending.NodeCount == len(c.book.Nodes)
 	if isCommitted && pending.NodeCount == requested.NodeCount && slices.Equal(pending.Hosts, requested.Hosts) {
 		// The interruption came after the address book was written.
 		requested.FirstNode = pending.FirstNode
 		return nil
 	}
-	anchorDirectory, err := m.FindAnchorDirectory()
+	anchorDirectory, err := c.mesh.FindAnchorDirectory()
 	if err != nil {
 		return err
 	}
-	ids := requested.listNodes(m.GetLayout())
-	if err := m.placeAddedNodes(ids, requested.Hosts); err != nil {
+	ids := requested.listNodes(c.mesh.GetLayout())
+	if err := c.placeAddedNodes(ids, requested.Hosts); err != nil {
 		return err
 	}
 	if pending.FirstNode == requested.FirstNode {
 		// The interruption came before it, so no other node knows these directories.
-		for _, id := range pending.listNodes(m.GetLayout()) {
-			if err := moveAside(config.GetNodeDirectory(m.Directory, id), "interrupted"); err != nil {
+		for _, id := range pending.listNodes(c.mesh.GetLayout()) {
+			if err := moveAside(config.GetNodeDirectory(c.mesh.Directory, id), "interrupted"); err != nil {
 				return err
 			}
 		}
 	}
 	for _, id := range ids {
-		if directory := config.GetNodeDirectory(m.Directory, id); atomicfile.IsPresent(directory) {
+		if directory := config.GetNodeDirectory(c.mesh.Directory, id); atomicfile.IsPresent(directory) {
 			return fmt.Errorf("%s exists, but the admin directory has only %d nodes; use the newest copy of the admin directory or, "+
 				"if %s has never run, move that directory away", directory, requested.FirstNode, id)
 		}
@@ -142,29 +112,29 @@ func (m *Mesh) writeAddedNodes(requested *addition) error {
 	if err != nil {
 		return err
 	}
-	if err := m.reserveVersion(); err != nil {
+	if err := c.reserveVersion(); err != nil {
 		return err
 	}
 	// The keys of an interrupted addition, or of a group that a rotation has dropped, have the names of the new nodes.
-	if m.mayHaveUnlistedKeys() || pending.FirstNode == requested.FirstNode {
-		if err := m.revokeUnlistedKeys(ids); err != nil {
+	if c.mayHaveUnlistedKeys() || pending.FirstNode == requested.FirstNode {
+		if err := c.revokeUnlistedKeys(ids); err != nil {
 			return err
 		}
 	}
-	if err := atomicfile.WriteDurably(m.getPendingAdditionPath(), content); err != nil {
+	if err := atomicfile.WriteDurably(c.pending.getAdditionPath(), content); err != nil {
 		return err
 	}
-	return m.createNodes(ids, anchorDirectory)
+	return c.mesh.createNodes(ids, anchorDirectory)
 }
 
-// placeAddedNodes appends the nodes ids, which form new groups, to m.AddressBook.
-func (m *Mesh) placeAddedNodes(ids []topology.NodeID, requestedHosts []Host) error {
-	hosts, err := m.chooseHosts(requestedHosts)
+// placeAddedNodes appends the nodes ids, which form new groups, to the book.
+func (c *bookChange) placeAddedNodes(ids []topology.NodeID, requestedHosts []Host) error {
+	hosts, err := c.chooseHosts(requestedHosts)
 	if err != nil {
 		return err
 	}
-	book, existing := &m.AddressBook, listAddresses(&m.AddressBook)
-	placed, err := PlaceNodes(existing, hosts, len(ids), m.GetLayout().Replicas, m.settings.BasePort)
+	book, existing := c.book, listAddresses(c.book)
+	placed, err := PlaceNodes(existing, hosts, len(ids), c.mesh.GetLayout().Replicas, c.mesh.settings.BasePort)
 	if err != nil {
 		return err
 	}
@@ -179,15 +149,15 @@ func (m *Mesh) placeAddedNodes(ids []topology.NodeID, requestedHosts []Host) err
 }
 
 // chooseHosts returns the hosts for new nodes: requested, or else the mesh's current ones.
-func (m *Mesh) chooseHosts(requested []Host) (hosts []Host, err error) {
-	hosts = listHosts(listAddresses(&m.AddressBook))
+func (c *bookChange) chooseHosts(requested []Host) (hosts []Host, err error) {
+	hosts = listHosts(listAddresses(c.book))
 	if len(requested) > 0 {
 		if hosts, err = resolveNewHosts(requested, hosts); err != nil {
 			return nil, err
 		}
 	}
 	for _, host := range hosts {
-		if err := m.checkReachable(host); err != nil {
+		if err := c.checkReachable(host); err != nil {
 			return nil, err
 		}
 	}

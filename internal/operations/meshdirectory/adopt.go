@@ -63,10 +63,7 @@ func (m *Mesh) AdoptAddressBook(signed authority.Signed, review func(*topology.A
 		return err
 	}
 	m.AddressBook = *book
-	if directory := GetClientDirectory(m.Directory); atomicfile.IsPresent(directory) {
-		return m.writeEndpoints(directory)
-	}
-	return nil
+	return m.UpdateClientDirectory()
 }
 
 // SaveMergedAddressBook adopts the nodes of merged with a version above merged.Version.

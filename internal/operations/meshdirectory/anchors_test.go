@@ -75,14 +75,14 @@ func TestAddedNodeIsDeclaredOnlyIfAllOthersAgree(t *testing.T) {
 
 func TestReplacementKeepsTheSettingButNotTheJournal(t *testing.T) {
 	mesh := createMesh(t, Options{NodeCount: 2, Replicas: 1})
-	require.NoError(t, mesh.ReplaceNode(1, Host{})) // leaves a renamed directory with another setting
+	require.NoError(t, mesh.ReplaceNodes([]Replacement{{1, Host{}}})) // leaves a renamed directory with another setting
 	setAnchorDirectory(t, mesh, 1, "/anchors")
 	isUsed := map[string]bool{"/anchors/node-1": true, loadNode(t, mesh, 1).GetAnchorDirectory(): true}
 	for _, isInterrupted := range []bool{false, true} {
 		if isInterrupted {
 			require.NoError(t, moveAside(config.GetNodeDirectory(mesh.Directory, 1), "replaced-10"))
 		}
-		require.NoError(t, mesh.ReplaceNode(1, Host{}))
+		require.NoError(t, mesh.ReplaceNodes([]Replacement{{1, Host{}}}))
 		directory := loadNode(t, mesh, 1).GetAnchorDirectory()
 		require.Equal(t, "setting", filepath.Dir(directory), "/anchors")
 		require.Equal(t, "earlier use of "+directory, isUsed[directory], false)

@@ -153,7 +153,7 @@ type Rotation struct {
 // writes an address book that names it. It does not need the old key.
 func (m *Mesh) RotateAuthority(recoveryKey, nextRecoveryKey ed25519.PrivateKey, rotation Rotation) error {
 	directory := GetAdminDirectory(m.Directory)
-	nextPath := m.getNextKeyPath()
+	nextPath := m.getPendingFiles().getNextKeyPath()
 	return atomicfile.WithDirectoryLock(directory, func() error {
 		// A concurrent rotation may have written an address book since m was loaded.
 		current, err := LoadMeshWithoutKeys(m.Directory)
@@ -164,7 +164,7 @@ func (m *Mesh) RotateAuthority(recoveryKey, nextRecoveryKey ed25519.PrivateKey, 
 		// other one is from a failed command, and may have been stolen with the directory since.
 		finishPrevious := func() error { return os.Remove(nextPath) }
 		if current.isAuthorityKeyFile(nextPath) {
-			finishPrevious = m.adoptNextKey
+			finishPrevious = m.getPendingFiles().adoptNextKey
 		}
 		if err := finishPrevious(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -177,13 +177,13 @@ func (m *Mesh) RotateAuthority(recoveryKey, nextRecoveryKey ed25519.PrivateKey, 
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(m.recordDiscardedGroups(rotation.DiscardedGroups), m.recordUnlistedGeneration(max(rotation.DroppedGeneration, 1))); err != nil {
+		if err := errors.Join(m.getPendingFiles().recordDiscardedGroups(rotation.DiscardedGroups), m.getPendingFiles().recordUnlistedGeneration(max(rotation.DroppedGeneration, 1))); err != nil {
 			return err
 		}
 		if err := m.beginGeneration(authority.Signer{Mesh: m.Authority.Mesh, PrivateKey: key, Chain: chain}, rotation); err != nil {
 			return err
 		}
-		return m.adoptNextKey()
+		return m.getPendingFiles().adoptNextKey()
 	})
 }
 
@@ -196,8 +196,8 @@ func (m *Mesh) EnrollRecoveryKey(recoveryKey ed25519.PrivateKey, logged authorit
 			return err
 		}
 		// The log may yet receive the link of an interrupted command, so that link is sent again.
-		wasInterrupted := atomicfile.IsPresent(m.getNextKeyPath())
-		key, err := loadOrCreateKey(m.getNextKeyPath())
+		wasInterrupted := atomicfile.IsPresent(m.getPendingFiles().getNextKeyPath())
+		key, err := loadOrCreateKey(m.getPendingFiles().getNextKeyPath())
 		if err != nil {
 			return err
 		}
@@ -213,21 +213,12 @@ func (m *Mesh) EnrollRecoveryKey(recoveryKey ed25519.PrivateKey, logged authorit
 			if err := m.beginGeneration(signer, Rotation{Book: m.AddressBook}); err != nil {
 				return err
 			}
-			return m.adoptNextKey()
+			return m.getPendingFiles().adoptNextKey()
 		}
 	}
 	// The key of the interrupted command may have been copied or lost since.
 	m.Authority.Chain = logged
 	return m.RotateAuthority(recoveryKey, recoveryKey, Rotation{Book: m.AddressBook})
-}
-
-func (m *Mesh) getNextKeyPath() string {
-	return filepath.Join(GetAdminDirectory(m.Directory), nextAuthorityKeyFile)
-}
-
-func (m *Mesh) adoptNextKey() error {
-	directory := GetAdminDirectory(m.Directory)
-	return errors.Join(os.Rename(m.getNextKeyPath(), filepath.Join(directory, authorityKeyFile)), atomicfile.SyncDirectory(directory))
 }
 
 func (m *Mesh) isAuthorityKeyFile(path string) bool {
@@ -237,11 +228,11 @@ func (m *Mesh) isAuthorityKeyFile(path string) bool {
 
 // beginGeneration writes the first address book of signer's generation, and makes signer the authority.
 func (m *Mesh) beginGeneration(signer authority.Signer, rotation Rotation) error {
-	return m.changeAddressBookAs(signer, func() error {
-		rotation.Book.Version, rotation.Book.IsFirstFormat = m.AddressBook.Version, false
-		m.AddressBook, m.IsAddressBookCurrent = rotation.Book, true
+	return m.changeAddressBookAs(signer, func(c *bookChange) error {
+		rotation.Book.Version, rotation.Book.IsFirstFormat = c.book.Version, false
+		*c.book, m.Reports.IsAddressBookCurrent = rotation.Book, true
 		for _, id := range rotation.Reinstated {
-			if err := m.reissueKey(id); err != nil {
+			if err := c.reissueKey(id); err != nil {
 				return err
 			}
 		}

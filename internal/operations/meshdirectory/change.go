@@ -4,17 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
-	"github.com/wilhaven/qcmesh/internal/base/fileowner"
 	"github.com/wilhaven/qcmesh/internal/base/parallel"
-	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 func listAddresses(book *topology.AddressBook) []topology.Address {
@@ -32,8 +29,8 @@ func listHosts(addresses []topology.Address) []Host {
 	return hosts
 }
 
-func (m *Mesh) checkReachable(host Host) error {
-	if existing := GetHost(m.AddressBook.Nodes[0]); existing.isLoopback() != host.isLoopback() {
+func (c *bookChange) checkReachable(host Host) error {
+	if existing := GetHost(c.book.Nodes[0]); existing.isLoopback() != host.isLoopback() {
 		return newLoopbackError(host, existing)
 	}
 	return nil
@@ -46,11 +43,6 @@ type Replacement struct {
 	Host Host
 }
 
-// ReplaceNode is ReplaceNodes for one node.
-func (m *Mesh) ReplaceNode(id topology.NodeID, host Host) error {
-	return m.ReplaceNodes([]Replacement{{id, host}})
-}
-
 // ReplaceNodes gives each node a new directory with a new key and no data, and writes one
 // address book that revokes their earlier keys. The previous directories are renamed, never deleted.
 func (m *Mesh) ReplaceNodes(replacements []Replacement) (err error) {
@@ -61,25 +53,25 @@ func (m *Mesh) ReplaceNodes(replacements []Replacement) (err error) {
 			return err
 		}
 	}
-	err = m.changeAddressBook(func() error {
+	err = m.changeAddressBook(func(c *bookChange) error {
 		for _, replacement := range replacements {
-			address, err := m.chooseReplacementAddress(*m.AddressBook.Find(replacement.Node), replacement.Host)
+			address, err := c.chooseReplacementAddress(*c.book.Find(replacement.Node), replacement.Host)
 			if err != nil {
 				return err
 			}
-			address.Keys = m.AddressBook.Find(replacement.Node).Keys // The new generation must exceed them.
-			*m.AddressBook.Find(replacement.Node) = address
+			address.Keys = c.book.Find(replacement.Node).Keys // The new generation must exceed them.
+			*c.book.Find(replacement.Node) = address
 		}
-		if err := m.reserveVersion(); err != nil {
+		if err := c.reserveVersion(); err != nil {
 			return err
 		}
-		generation := m.chooseKeyGeneration(ids...)
+		generation := c.chooseKeyGeneration(ids...)
 		for _, id := range ids {
-			m.revokeKeys(id, generation)
-			if err := writeGeneration(m.getPendingGenerationPath(id), generation); err != nil {
+			c.revokeKeys(id, generation)
+			if err := writeGeneration(c.pending.getGenerationPath(id), generation); err != nil {
 				return err
 			}
-			if err := moveAside(config.GetNodeDirectory(m.Directory, id), fmt.Sprint(replacedSuffix, m.AddressBook.Version)); err != nil {
+			if err := moveAside(config.GetNodeDirectory(m.Directory, id), fmt.Sprint(replacedSuffix, c.book.Version)); err != nil {
 				return err
 			}
 			if err := m.issueNodeKey(id); err != nil {
@@ -97,14 +89,14 @@ func (m *Mesh) ReplaceNodes(replacements []Replacement) (err error) {
 		return err
 	}
 	for _, id := range ids {
-		err = errors.Join(err, os.Remove(m.getPendingGenerationPath(id)))
+		err = errors.Join(err, os.Remove(m.getPendingFiles().getGenerationPath(id)))
 	}
 	return errors.Join(err, atomicfile.SyncDirectory(GetAdminDirectory(m.Directory)))
 }
 
-func (m *Mesh) chooseReplacementAddress(previous topology.Address, host Host) (topology.Address, error) {
+func (c *bookChange) chooseReplacementAddress(previous topology.Address, host Host) (topology.Address, error) {
 	host.Name = cmp.Or(host.Name, GetHost(previous).Name)
-	host, err := resolveHost(host, append([]Host{GetHost(previous)}, listHosts(listAddresses(&m.AddressBook))...))
+	host, err := resolveHost(host, append([]Host{GetHost(previous)}, listHosts(listAddresses(c.book))...))
 	if err != nil {
 		return previous, err
 	}
@@ -112,74 +104,20 @@ func (m *Mesh) chooseReplacementAddress(previous topology.Address, host Host) (t
 		previous.Site = cmp.Or(host.Site, previous.Site)
 		return previous, nil
 	}
-	for _, known := range listHosts(listAddresses(&m.AddressBook)) {
+	for _, known := range listHosts(listAddresses(c.book)) {
 		if known.Name == host.Name {
 			host.Site = cmp.Or(host.Site, known.Site)
 		}
 	}
 	host.Site = cmp.Or(host.Site, previous.Site)
-	address, err := allocateAddress(listAddresses(&m.AddressBook), host, m.settings.BasePort)
-	return address, cmp.Or(err, m.checkReachable(host))
-}
-
-// changeAddressBook runs change on the next version of the address book, and
-// writes the result to every local directory. A file lock stops two commands
-// from signing different books with one version.
-func (m *Mesh) changeAddressBook(change func() error) error {
-	return m.changeAddressBookAs(m.Authority, change)
-}
-
-// changeAddressBookAs is changeAddressBook that first makes signer the authority.
-func (m *Mesh) changeAddressBookAs(signer authority.Signer, change func() error) error {
-	adminDirectory := GetAdminDirectory(m.Directory)
-	lock := fileowner.NewLock(filepath.Join(adminDirectory, config.AddressBookFile+".lock"))
-	if err := lock.Lock(); err != nil {
-		return err
-	}
-	defer lock.Close()
-	var previous topology.AddressBook
-	signed, err := config.ReadAddressBook(adminDirectory, m.Genesis.Anchor, &previous)
-	if err != nil {
-		return err
-	}
-	if err := signer.Chain.CheckExtends(authority.GetChain(signed)); err != nil {
-		return fmt.Errorf("another command has changed the authority; run this one again: %w", err)
-	}
-	usedVersion, err := m.findUsedVersion(&previous)
-	if err != nil {
-		return err
-	}
-	m.Authority, m.interruptedVersionCount = signer, usedVersion-previous.Version
-	m.AddressBook = *previous.Clone()
-	m.AddressBook.Version, m.AddressBook.IsFirstFormat = max(usedVersion+1, topology.GetFirstVersion(len(signer.Chain))), false
-	if err := change(); err != nil {
-		m.AddressBook = previous
-		return err
-	}
-	if err := atomicfile.SyncDirectory(config.GetNodesDirectory(m.Directory)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := m.writeAddressBook(adminDirectory); err != nil {
-		return err
-	}
-	if err := os.Remove(m.getPendingVersionPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := m.UpdateClientDirectory(); err != nil {
-		return err
-	}
-	return parallel.RunEach(m.ListNodes(), func(id topology.NodeID) error {
-		if directory := config.GetNodeDirectory(m.Directory, id); atomicfile.IsPresent(directory) {
-			return m.writeAddressBook(directory)
-		}
-		return nil
-	})
+	address, err := allocateAddress(listAddresses(c.book), host, c.mesh.settings.BasePort)
+	return address, cmp.Or(err, c.checkReachable(host))
 }
 
 // UpdateClientDirectory writes the address book's endpoints and revocations to the mesh's client directory, if there is one.
 func (m *Mesh) UpdateClientDirectory() error {
 	if directory := GetClientDirectory(m.Directory); atomicfile.IsPresent(directory) {
-		return m.writeEndpoints(directory)
+		return m.writeClientSettings(directory, credentials.RoleClient)
 	}
 	return nil
 }

@@ -82,7 +82,7 @@ func TestAnOldAdminDirectoryChangesNoAddressBook(t *testing.T) {
 	require.NoError(t, ReplaceDirectory(GetAdminDirectory(mesh.Directory), backup))
 	mesh, err = LoadMesh(mesh.Directory)
 	require.NoError(t, err)
-	require.ErrorContains(t, mesh.ReplaceNode(0, Host{}), "the admin directory is out of date")
+	require.ErrorContains(t, mesh.ReplaceNodes([]Replacement{{0, Host{}}}), "the admin directory is out of date")
 	_, err = mesh.AddNodes(1, nil, skipPublication)
 	require.ErrorContains(t, err, "the admin directory is out of date")
 }
@@ -102,11 +102,11 @@ func TestAnActivatedAdditionIsNotReturnedAgain(t *testing.T) {
 	mesh := createSmallMesh(t)
 	var pending []byte
 	_, err := mesh.AddNodes(1, nil, func() (err error) {
-		pending, err = os.ReadFile(mesh.getPendingAdditionPath())
+		pending, err = os.ReadFile(mesh.getPendingFiles().getAdditionPath())
 		return err
 	})
 	require.NoError(t, err)
-	require.NoError(t, atomicfile.WriteDurably(mesh.getPendingAdditionPath(), pending))
+	require.NoError(t, atomicfile.WriteDurably(mesh.getPendingFiles().getAdditionPath(), pending))
 	require.NoError(t, mesh.FinishPendingAddition())
 	if ids, err := mesh.AddNodes(1, nil, skipPublication); err != nil || ids[0] != 3 {
 		t.Errorf("added nodes are %v with error %v, expected node-3", ids, err)

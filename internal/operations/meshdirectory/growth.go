@@ -24,19 +24,19 @@ func (m *Mesh) BeginGrowth(hosts []Host) error {
 	if err != nil {
 		return err
 	}
-	return m.changeAddressBook(func() error {
-		if hosts, err = m.chooseHosts(hosts); err != nil {
+	return m.changeAddressBook(func(c *bookChange) error {
+		if hosts, err = c.chooseHosts(hosts); err != nil {
 			return err
 		}
-		if err := placeAddedOwners(&m.AddressBook, hosts, m.settings.BasePort); err != nil {
+		if err := placeAddedOwners(c.book, hosts, m.settings.BasePort); err != nil {
 			return err
 		}
-		if err := m.reserveVersion(); err != nil {
+		if err := c.reserveVersion(); err != nil {
 			return err
 		}
 		ids := m.ListAddedOwners()
-		if m.interruptedVersionCount > 0 || m.mayHaveUnlistedKeys() {
-			if err := m.revokeUnlistedKeys(ids); err != nil {
+		if c.interruptedVersionCount > 0 || c.mayHaveUnlistedKeys() {
+			if err := c.revokeUnlistedKeys(ids); err != nil {
 				return err
 			}
 		}
@@ -68,7 +68,7 @@ func (m *Mesh) CheckGrowthHosts(hosts []Host) error {
 
 // AdvanceGrowth writes an address book with the next growth step.
 func (m *Mesh) AdvanceGrowth() error {
-	if err := m.changeAddressBook(func() error { m.AddressBook.Growth++; return nil }); err != nil {
+	if err := m.changeAddressBook(func(c *bookChange) error { c.book.Growth++; return nil }); err != nil {
 		return err
 	}
 	return m.LoadCA()

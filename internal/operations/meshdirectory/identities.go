@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/url"
-	"path/filepath"
 	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
@@ -26,7 +24,7 @@ func (m *Mesh) IssueClient(directory, name string) error {
 		if err := cmp.Or(m.CA.CheckOutputDirectory(directory), checkClientSettings(directory)); err != nil {
 			return fmt.Errorf("%w; choose another output directory", err)
 		}
-		if err := atomicfile.MakeDirectory(m.getIssuedMarker(name), 0o700); err != nil {
+		if err := atomicfile.MakeDirectory(m.GetIssuedIdentities().getMarker(name), 0o700); err != nil {
 			return err
 		}
 		if err := m.writeClientSettings(directory, credentials.FromName(name).Role); err != nil {
@@ -49,15 +47,6 @@ func checkClientSettings(directory string) error {
 }
 
 func (*clientSettings) Validate() error { return nil }
-
-// HasIssuedClient reports whether IssueClient has run for name.
-func (m *Mesh) HasIssuedClient(name string) bool {
-	return atomicfile.IsPresent(m.getIssuedMarker(name))
-}
-
-func (m *Mesh) getIssuedMarker(name string) string {
-	return filepath.Join(GetAdminDirectory(m.Directory), "issued", url.PathEscape(name))
-}
 
 // ListIdentityDirectories returns the admin, client and node directories that
 // exist in the mesh directory, except those of retired nodes.

@@ -92,7 +92,7 @@ func Init(options Options) error {
 	if HasMesh(options.Directory) {
 		return existsError
 	}
-	mesh, err := generateMesh(options)
+	generated, err := generateMesh(options)
 	if err != nil {
 		return err
 	}
@@ -107,7 +107,7 @@ func Init(options Options) error {
 			if path := GetInitialRecoveryKeyPath(options.Directory); atomicfile.IsPresent(path) {
 				return fmt.Errorf("%s exists, and a key is never overwritten; move it away", path)
 			}
-			if err := mesh.stageInitialFiles(options.Directory); err != nil {
+			if err := generated.stageInitialFiles(options.Directory); err != nil {
 				return err
 			}
 		}
@@ -115,7 +115,7 @@ func Init(options Options) error {
 			return err
 		}
 		actual, err := LoadMesh(options.Directory)
-		if err == nil && (actual.settings.Mesh != mesh.settings.Mesh || actual.settings.Replicas != mesh.settings.Replicas ||
+		if mesh := generated.mesh; err == nil && (actual.settings.Mesh != mesh.settings.Mesh || actual.settings.Replicas != mesh.settings.Replicas ||
 			!reflect.DeepEqual(actual.settings.AnchorDirectory, mesh.settings.AnchorDirectory) || !slices.EqualFunc(actual.AddressBook.Nodes, mesh.AddressBook.Nodes, isSameAddress)) {
 			return fmt.Errorf("%w, from an interrupted init with other options; it is complete now", existsError)
 		}
@@ -128,14 +128,21 @@ func isSameAddress(a, b topology.Address) bool {
 	return a == b
 }
 
-func (m *Mesh) stageInitialFiles(meshDirectory string) error {
+// generatedMesh is a mesh that Init has not written yet.
+type generatedMesh struct {
+	mesh        *Mesh
+	recoveryKey ed25519.PrivateKey
+}
+
+func (g *generatedMesh) stageInitialFiles(meshDirectory string) error {
+	m := g.mesh
 	m.Directory = filepath.Join(meshDirectory, partialStagingName)
 	completeDirectory := filepath.Join(meshDirectory, completeStagingName)
 	if err := errors.Join(os.RemoveAll(m.Directory), os.RemoveAll(completeDirectory)); err != nil {
 		return err
 	}
 	defer os.RemoveAll(m.Directory)
-	if err := m.writeInitialFiles(); err != nil {
+	if err := g.writeInitialFiles(); err != nil {
 		return err
 	}
 	for _, directory := range append(listSubdirectories(m.Directory), m.Directory) {
@@ -158,7 +165,7 @@ func moveStagedPaths(meshDirectory string) error {
 	return atomicfile.SyncDirectory(meshDirectory)
 }
 
-func generateMesh(options Options) (*Mesh, error) {
+func generateMesh(options Options) (*generatedMesh, error) {
 	anchorDirectory, err := chooseAnchorDirectory(options)
 	if err != nil {
 		return nil, err
@@ -207,25 +214,24 @@ func generateMesh(options Options) (*Mesh, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Mesh{
-		Genesis:            settings.GetGenesis(),
-		Authority:          authority.Signer{Mesh: settings.Mesh, PrivateKey: privateKey},
-		CA:                 issuer.WithLayout(topology.Layout{Replicas: replicas}),
-		AddressBook:        topology.AddressBook{Version: 1, Nodes: addresses},
-		settings:           adminSettings{MeshSettings: settings, AnchorDirectory: &anchorDirectory},
-		initialRecoveryKey: recoveryKey,
-	}, nil
+	return &generatedMesh{recoveryKey: recoveryKey, mesh: &Mesh{
+		Genesis:     settings.GetGenesis(),
+		Authority:   authority.Signer{Mesh: settings.Mesh, PrivateKey: privateKey},
+		CA:          issuer.WithLayout(topology.Layout{Replicas: replicas}),
+		AddressBook: topology.AddressBook{Version: 1, Nodes: addresses},
+		settings:    adminSettings{MeshSettings: settings, AnchorDirectory: &anchorDirectory},
+	}}, nil
 }
 
-func (m *Mesh) writeInitialFiles() error {
-	adminDirectory := GetAdminDirectory(m.Directory)
+func (g *generatedMesh) writeInitialFiles() error {
+	m, adminDirectory := g.mesh, GetAdminDirectory(g.mesh.Directory)
 	if err := m.CA.Issue(adminDirectory, credentials.FromName(credentials.RoleAdministrator.String())); err != nil {
 		return err
 	}
 	return errors.Join(
 		m.CA.Save(adminDirectory),
 		ca.WritePrivateKey(filepath.Join(adminDirectory, authorityKeyFile), m.Authority.PrivateKey),
-		ca.WritePrivateKey(GetInitialRecoveryKeyPath(m.Directory), m.initialRecoveryKey),
+		ca.WritePrivateKey(GetInitialRecoveryKeyPath(m.Directory), g.recoveryKey),
 		writeSettings(adminDirectory, m.settings),
 		m.IssueClient(GetClientDirectory(m.Directory), credentials.RoleClient.String()),
 		m.createNodes(m.ListNodes(), *m.settings.AnchorDirectory),

@@ -15,10 +15,10 @@ import (
 
 func TestRerunRevokesTheKeyOfAnInterruptedChange(t *testing.T) {
 	for id, change := range map[topology.NodeID]func(*Mesh) error{
-		1: func(mesh *Mesh) error { return mesh.ReplaceNode(1, Host{}) },
+		1: func(mesh *Mesh) error { return mesh.ReplaceNodes([]Replacement{{1, Host{}}}) },
 		2: func(mesh *Mesh) error {
-			return mesh.changeAddressBook(func() error {
-				return mesh.writeAddedNodes(&addition{FormatVersion: additionFormatVersion, NodeCount: 1})
+			return mesh.changeAddressBook(func(c *bookChange) error {
+				return c.writeAddedNodes(&addition{FormatVersion: additionFormatVersion, NodeCount: 1})
 			})
 		},
 	} {
@@ -37,7 +37,7 @@ func TestRerunRevokesTheKeyOfAnInterruptedChange(t *testing.T) {
 			}
 			// A kill before the admin directory has the book leaves these files.
 			require.NoError(t, os.WriteFile(bookPath, firstBook, 0o600))
-			require.NoError(t, os.WriteFile(mesh.getPendingVersionPath(), []byte(version), 0o600))
+			require.NoError(t, os.WriteFile(mesh.getPendingFiles().getVersionPath(), []byte(version), 0o600))
 		}
 	}
 }
@@ -72,6 +72,7 @@ func TestExistingRecoveryKeyIsSynced(t *testing.T) {
 func TestRevocationExceedsAnInterruptedReplacementsGeneration(t *testing.T) {
 	mesh := &Mesh{Directory: t.TempDir()}
 	require.NoError(t, os.Mkdir(GetAdminDirectory(mesh.Directory), 0o700))
-	require.NoError(t, os.WriteFile(mesh.getPendingGenerationPath(1), []byte("3400000000"), 0o600))
-	require.Equal(t, "key generation", uint64(mesh.chooseKeyGeneration(1)), 3400000001)
+	require.NoError(t, os.WriteFile(mesh.getPendingFiles().getGenerationPath(1), []byte("3400000000"), 0o600))
+	change := bookChange{mesh: mesh, book: &mesh.AddressBook, pending: mesh.getPendingFiles()}
+	require.Equal(t, "key generation", uint64(change.chooseKeyGeneration(1)), 3400000001)
 }

@@ -2,12 +2,10 @@ package meshdirectory
 
 import (
 	"crypto/ecdsa"
-	"crypto/ed25519"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"path/filepath"
-	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/base/parallel"
@@ -29,21 +27,8 @@ type Mesh struct {
 	AddressBook topology.AddressBook
 	// IsReadOnly keeps an adopted or merged address book out of the directory.
 	IsReadOnly bool
-	// IsAddressBookCurrent is set if the nodes have confirmed that AddressBook lacks none of their revocations, or a rotation overrides them.
-	IsAddressBookCurrent bool
-	// ReportedGenerations has the minimum key generations that nodes enforce, or that a silent one may. A revocation exceeds them.
-	ReportedGenerations map[topology.NodeID]topology.KeyGeneration
-	// ClockLag is how far this machine's clock is behind most nodes'. Key generations and removal times include it.
-	ClockLag time.Duration
-	// NodeClocks has the clocks of the nodes that have answered. A removal records that of the removed machine.
-	NodeClocks map[topology.NodeID]credentials.NodeClock
-	// FetchedBooks are signed address books of nodes. Client directories also get their revocations.
-	FetchedBooks []*topology.AddressBook
-	// interruptedVersionCount is the number of versions that the current change skips, because interrupted commands have reserved them.
-	interruptedVersionCount uint64
-	settings                adminSettings
-	// initialRecoveryKey is set only during Init.
-	initialRecoveryKey ed25519.PrivateKey
+	Reports    NodeReports
+	settings   adminSettings
 }
 
 // LoadMesh reads the admin directory of meshDirectory.
@@ -100,10 +85,6 @@ func HasAdminDirectory(meshDirectory string) bool {
 	return atomicfile.IsPresent(filepath.Join(GetAdminDirectory(meshDirectory), config.SettingsFile))
 }
 
-func (m *Mesh) writeEndpoints(clientDirectory string) error {
-	return m.writeClientSettings(clientDirectory, credentials.RoleClient)
-}
-
 func (m *Mesh) writeClientSettings(clientDirectory string, role credentials.Role) error {
 	settings := clientSettings{Replicas: m.Genesis.Replicas}
 	if role != credentials.RoleClient {
@@ -114,7 +95,7 @@ func (m *Mesh) writeClientSettings(clientDirectory string, role credentials.Role
 			settings.Endpoints = append(settings.Endpoints, address.API)
 		}
 	}
-	if err := m.writeRevokedNodes(clientDirectory); err != nil {
+	if err := m.Reports.writeRevokedNodes(m.Directory, clientDirectory, &m.AddressBook); err != nil {
 		return err
 	}
 	if err := writeSettings(clientDirectory, settings); err != nil {

@@ -88,11 +88,11 @@ func TestReplaceNodeKeepsOldDataAndWarnsAboutASiteMajority(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, name := range []string{"127.0.0.1", "spare:7000"} {
-		if mesh.ReplaceNode(4, Host{Name: name}) == nil {
+		if mesh.ReplaceNodes([]Replacement{{4, Host{Name: name}}}) == nil {
 			t.Errorf("host %q was accepted", name)
 		}
 	}
-	if err := mesh.ReplaceNode(4, Host{Name: "host-0"}); err != nil {
+	if err := mesh.ReplaceNodes([]Replacement{{4, Host{Name: "host-0"}}}); err != nil {
 		t.Fatal(err)
 	}
 	if actual, expected := mesh.ListPlacementWarnings(), []string{`group 0 loses its majority if site "site-0" fails`}; !slices.Equal(actual, expected) {

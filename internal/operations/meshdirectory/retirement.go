@@ -9,8 +9,8 @@ import (
 
 // RetireGroups writes an address book in which groups are retired.
 func (m *Mesh) RetireGroups(groups []topology.GroupID) error {
-	return m.changeAddressBook(func() error {
-		m.AddressBook.Retire(m.GetLayout(), groups)
+	return m.changeAddressBook(func(c *bookChange) error {
+		c.book.Retire(m.GetLayout(), groups)
 		return nil
 	})
 }

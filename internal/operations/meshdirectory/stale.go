@@ -3,10 +3,8 @@ package meshdirectory
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"strconv"
 
-	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/base/parallel"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
@@ -19,15 +17,11 @@ const pendingVersionFile = "address-book.pending"
 // StaleAdminAdvice tells an operator how to update the admin directory's address book.
 const StaleAdminAdvice = "use its newest copy, or replace its " + config.AddressBookFile + " with the newest *address-book.bin from a node's directory"
 
-func (m *Mesh) getPendingVersionPath() string {
-	return filepath.Join(GetAdminDirectory(m.Directory), pendingVersionFile)
-}
-
 // findUsedVersion returns the version of current, the admin directory's book, or that of an interrupted
 // change. It fails if a local node directory shows that the admin directory is an old copy.
 // A change would otherwise sign a second book with a version that is in use.
 func (m *Mesh) findUsedVersion(current *topology.AddressBook) (uint64, error) {
-	content, _ := os.ReadFile(m.getPendingVersionPath())
+	content, _ := os.ReadFile(m.getPendingFiles().getVersionPath())
 	maxVersion := current.Version
 	if pendingVersion, err := strconv.ParseUint(string(content), 10, 64); err == nil && topology.IsSameGeneration(pendingVersion, maxVersion) {
 		maxVersion = max(maxVersion, pendingVersion)
@@ -43,13 +37,4 @@ func (m *Mesh) findUsedVersion(current *topology.AddressBook) (uint64, error) {
 		return nil
 	})
 	return maxVersion, err
-}
-
-// reserveVersion precedes the writing of a node's directory. A key's generation rises with the book's
-// version, so the run after an interrupted one takes a higher version to revoke that one's keys.
-func (m *Mesh) reserveVersion() error {
-	if err := m.CA.CheckIssuable(); err != nil {
-		return err
-	}
-	return atomicfile.WriteDurably(m.getPendingVersionPath(), strconv.AppendUint(nil, m.AddressBook.Version, 10))
 }
