@@ -174,7 +174,7 @@ func (c *Coordinator) recycleOperation(o *operation) {
 func (c *Coordinator) loadRecordLater(o *operation, resume func(*operation, *record.Stored)) {
 	id, start := o.attempt.id, c.host.Now
 	o.isLoading = true
-	isQueued := c.replica.LoadStoredLater(o.key, func(stored *record.Stored) {
+	isQueued := c.replica.Records.LoadStoredLater(o.key, func(stored *record.Stored) {
 		if o.attempt.id == id {
 			o.entry.Load.QueueTime += c.host.Now.Sub(start)
 			o.isLoading = false
@@ -188,7 +188,7 @@ func (c *Coordinator) loadRecordLater(o *operation, resume func(*operation, *rec
 
 // awaitRelations reports whether the relations of o's epoch need a long traversal. It then calls resume after that, unless o ends first.
 func (c *Coordinator) awaitRelations(o *operation, resume func(*Coordinator, *operation)) (isWaiting bool) {
-	if c.replica.IsResolved(o.epoch) {
+	if c.replica.Resolver.IsResolved(o.epoch) {
 		return false
 	}
 	if o.attempt.id == 0 {
@@ -197,7 +197,7 @@ func (c *Coordinator) awaitRelations(o *operation, resume func(*Coordinator, *op
 	id := o.attempt.id
 	o.isLoading = true
 	c.checker.clearInFlight(o)
-	isQueued := c.replica.ResolveLater(o.epoch, func() {
+	isQueued := c.replica.Resolver.ResolveLater(o.epoch, func() {
 		if o.attempt.id == id {
 			o.isLoading = false
 			resume(c, o)

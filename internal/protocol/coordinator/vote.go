@@ -92,13 +92,13 @@ func (c *Coordinator) advanceVote(o *operation) {
 }
 
 func (c *Coordinator) loadAndVote(o *operation) {
-	if o.stage = stageRecord; !c.replica.NeedsKeyCopy(o.key) {
+	if o.stage = stageRecord; !c.replica.Keys.NeedsKeyCopy(o.key) {
 		c.readAndVote(o)
 		return
 	}
 	id := o.attempt.id
 	c.checker.clearInFlight(o)
-	if !c.replica.AwaitKeyCopy(o.key, func() {
+	if !c.replica.Keys.AwaitKeyCopy(o.key, func() {
 		if o.attempt.id == id {
 			c.readAndVote(o)
 		}
@@ -108,7 +108,7 @@ func (c *Coordinator) loadAndVote(o *operation) {
 }
 
 func (c *Coordinator) readAndVote(o *operation) {
-	if stored := c.replica.FindCachedStored(o.key); stored != nil {
+	if stored := c.replica.Records.FindCachedStored(o.key); stored != nil {
 		c.castVote(o, stored)
 		return
 	}
@@ -120,7 +120,7 @@ func (c *Coordinator) readAndVote(o *operation) {
 // once, and castVote runs again when they are stored.
 func (c *Coordinator) castVote(o *operation, stored *record.Stored) {
 	switch {
-	case !c.replica.IsServingKey(o.key):
+	case !c.replica.Keys.IsServingKey(o.key):
 		c.hold(o, certificate.ReasonNoMajority)
 		return
 	case c.host.Registry.IsSuspended(o.epoch, o.Certificate.Round):

@@ -14,10 +14,10 @@ type keyHash uint64
 
 func hashKey(key storage.Key) keyHash { return keyHash(key.Round ^ uint64(key.Space)<<32) }
 
-func (r *Replica) isFetching(key storage.Key) bool {
-	for slot := range r.host.Layout.Replicas {
+func (c *copier) isFetching(key storage.Key) bool {
+	for slot := range c.host.Layout.Replicas {
 		for index := range maxOpenFetches {
-			if _, found := r.sources[slot].fetches[index].keys[hashKey(key)]; found {
+			if _, found := c.sources[slot].fetches[index].keys[hashKey(key)]; found {
 				return true
 			}
 		}
@@ -27,19 +27,19 @@ func (r *Replica) isFetching(key storage.Key) bool {
 
 // takeDifferingSummaries consumes s.unchecked until it has a full fetch. A key
 // that another copy is fetching stays there, to be compared after that fetch.
-func (r *Replica) takeDifferingSummaries(s *source) []storage.Summary {
+func (c *copier) takeDifferingSummaries(s *source) []storage.Summary {
 	limit := s.window.getFetchCount()
-	if r.host.Active {
+	if c.host.Active {
 		limit = minFetchCount // Requests wait while the event loop joins a fetch, so it stays small.
 	}
 	var differing []storage.Summary
 	kept, rest := s.unchecked[:0], s.unchecked
 	for len(rest) > 0 && len(differing) < limit {
-		r.host.Store.Prefetch(rest[min(prefetchDistance, len(rest)-1)].Key)
+		c.host.Store.Prefetch(rest[min(prefetchDistance, len(rest)-1)].Key)
 		count := 1
 		switch {
-		case !r.needsRecord(rest[0]):
-		case r.isFetching(rest[0].Key):
+		case !c.needsRecord(rest[0]):
+		case c.isFetching(rest[0].Key):
 			// The logs have a similar order, so that fetch probably has the next keys too.
 			count = min(limit/postponedRunsPerFetch, len(rest))
 			kept = append(kept, rest[:count]...)
@@ -53,23 +53,23 @@ func (r *Replica) takeDifferingSummaries(s *source) []storage.Summary {
 }
 
 // needsRecord repeats the comparison of removeStored for what was stored since.
-func (r *Replica) needsRecord(summary storage.Summary) bool {
-	if epoch := r.host.FindEpoch(summary.Key); epoch != nil && epoch.IsPruned(summary.Key.Round) {
+func (c *copier) needsRecord(summary storage.Summary) bool {
+	if epoch := c.host.FindEpoch(summary.Key); epoch != nil && epoch.IsPruned(summary.Key.Round) {
 		return false
 	}
-	return !r.host.Store.HasStoredRecently(summary.Key, summary.Fingerprint)
+	return !c.host.Store.HasStoredRecently(summary.Key, summary.Fingerprint)
 }
 
 // handleScanReply drops the summaries that match a stored record. It does so off
 // the event loop, because looking up an old key reads the disk. Records only
 // grow, so a match stays joined.
-func (r *Replica) handleScanReply(slot int, m *wire.ScanReply) {
-	h, s := r.host, &r.sources[slot]
+func (c *copier) handleScanReply(slot int, m *wire.ScanReply) {
+	h, s := c.host, &c.sources[slot]
 	if !s.acceptReply(&s.scan, &m.CopyHeader, h.Now) {
 		return
 	}
 	s.isComparing = true
-	reply, isActive, policy := *m, h.Active, r.getCopyPacing()
+	reply, isActive, policy := *m, h.Active, getCopyPacing(h)
 	reply.Summaries, s.spare = append(reuse.Trim(s.spare[:0], len(m.Summaries)), m.Summaries...), nil
 	h.Environment.Offload(host.WorkCopy, func() {
 		reply.Summaries = removeStored(h.Store, policy.StartJob(), reply.Summaries, isActive)

@@ -1,12 +1,13 @@
 package replica
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/prefetch"
 	"github.com/wilhaven/qcmesh/internal/model/record"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
@@ -77,95 +78,106 @@ func hasReached(cursor, end wire.Cursor) bool {
 	return cursor.Boot == end.Boot && cursor.Position >= end.Position
 }
 
-func (r *Replica) hasCopied(slot int, end wire.Cursor) bool {
-	return hasReached(r.cursors.copied[slot], end)
+// copier joins the peers' logs into this owner's.
+type copier struct {
+	host    *host.Host
+	cursors *cursorState
+	records *RecordStore
+	joiner  *joiner
+
+	sources        [topology.MaxReplicas]source
+	skippedOrphans skippedOrphans
+	coverage       coverage
+	refill         refill
+	repair         repairer
 }
 
 // startCopy starts, at startTime, to join a peer's log up to target.
-func (r *Replica) startCopy(slot int, target wire.Cursor, startTime time.Time) {
-	s := &r.sources[slot]
+func (c *copier) startCopy(slot int, target wire.Cursor, startTime time.Time) {
+	s := &c.sources[slot]
 	switch {
-	case r.hasCopied(slot, target):
+	case c.cursors.hasCopied(slot, target):
 	case s.target.Boot == target.Boot:
 		// The peer has not restarted, so an interrupted copy can continue.
 		s.isCopying, s.startTime, s.target.Position = true, startTime, max(s.target.Position, target.Position)
 	default:
-		cursor := r.cursors.copied[slot]
+		cursor := c.cursors.copied[slot]
 		*s = source{isCopying: true, scanned: cursor, next: cursor, target: target, startTime: startTime}
 	}
 }
 
-func (r *Replica) driveCopies() {
-	h := r.host
-	r.rewindForOrphans()
-	if r.earlyKeys != nil && h.GetUnsyncedSize() > maxEarlyUnsyncedBytes {
+// driveCopies keeps the unsynced writes small if hasEarlyVotes, because each such vote waits for them.
+func (c *copier) driveCopies(hasEarlyVotes bool) {
+	h := c.host
+	c.rewindForOrphans()
+	if hasEarlyVotes && h.GetUnsyncedSize() > maxEarlyUnsyncedBytes {
 		return
 	}
 	for slot := range h.Layout.Replicas {
-		if s := &r.sources[slot]; s.isCopying && h.IsDue(s.startTime) && !h.IsBacklogged() && !r.refill.isPostponed(slot) {
+		if s := &c.sources[slot]; s.isCopying && h.IsDue(s.startTime) && !h.IsBacklogged() && !c.refill.isPostponed(slot) {
 			for index := range s.fetches {
 				if index == 0 || !h.Active {
-					r.advanceFetch(slot, s, &s.fetches[index])
+					c.advanceFetch(slot, s, &s.fetches[index])
 				}
 			}
-			r.advanceScan(slot, s)
+			c.advanceScan(slot, s)
 		}
 	}
 }
 
-func (r *Replica) advanceFetch(slot int, s *source, request *copyRequest) {
-	if request.message != nil || s.isBlocked && r.isFetching(s.unchecked[0].Key) {
+func (c *copier) advanceFetch(slot int, s *source, request *copyRequest) {
+	if request.message != nil || s.isBlocked && c.isFetching(s.unchecked[0].Key) {
 		return
 	}
 	s.updateScanned()
-	differing := r.takeDifferingSummaries(s)
+	differing := c.takeDifferingSummaries(s)
 	s.isBlocked = len(differing) == 0 && len(s.unchecked) > 0
 	if len(differing) == 0 {
 		return
 	}
-	fetch := &wire.Fetch{ID: r.host.NewRequestID(), Boot: s.target.Boot, Positions: make([]storage.Position, len(differing))}
-	*request = copyRequest{message: fetch, id: fetch.ID, sentAt: r.host.Now, keys: make(map[keyHash]struct{}, len(differing))}
+	fetch := &wire.Fetch{ID: c.host.NewRequestID(), Boot: s.target.Boot, Positions: make([]storage.Position, len(differing))}
+	*request = copyRequest{message: fetch, id: fetch.ID, sentAt: c.host.Now, keys: make(map[keyHash]struct{}, len(differing))}
 	for index, summary := range differing {
 		fetch.Positions[index], request.keys[hashKey(summary.Key)] = summary.Position, struct{}{}
 	}
-	r.sendCopyRequest(slot, request)
+	c.sendCopyRequest(slot, request)
 }
 
 // advanceScan requests more summaries, or ends the copy once all are joined.
-func (r *Replica) advanceScan(slot int, s *source) {
+func (c *copier) advanceScan(slot int, s *source) {
 	switch {
 	case s.scan.message != nil || s.isComparing || len(s.unchecked) >= s.window.getScanCount():
 	case s.next.Boot != s.target.Boot || s.next.Position < s.target.Position:
-		scan := &wire.Scan{ID: r.host.NewRequestID(), From: s.next, To: s.target, Limit: uint32(s.window.getScanCount())}
-		scan.Reader, scan.Covered = uint8(r.host.Slot), r.listCovered()
-		r.refill.skipRefilledPart(slot, scan)
-		s.scan = copyRequest{message: scan, id: scan.ID, sentAt: r.host.Now}
-		r.sendCopyRequest(slot, &s.scan)
+		scan := &wire.Scan{ID: c.host.NewRequestID(), From: s.next, To: s.target, Limit: uint32(s.window.getScanCount())}
+		scan.Reader, scan.Covered = uint8(c.host.Slot), c.listCovered()
+		c.refill.skipRefilledPart(slot, scan)
+		s.scan = copyRequest{message: scan, id: scan.ID, sentAt: c.host.Now}
+		c.sendCopyRequest(slot, &s.scan)
 	case !s.hasOpenFetch() && len(s.unchecked) == 0:
 		s.isCopying, s.scanned, s.unchecked = false, s.next, nil
-		r.cursors.copied[slot], r.cursors.isUnsaved = s.scanned, true
-		r.addCovered(s.covered...)
+		c.cursors.copied[slot], c.cursors.isUnsaved = s.scanned, true
+		c.addCovered(s.covered...)
 		s.covered, s.hasReply = nil, false
 	}
 }
 
-func (r *Replica) sendCopyRequest(slot int, request *copyRequest) {
-	h := r.host
-	request.resendAt = h.Now.Add(r.sources[slot].window.getResendInterval())
+func (c *copier) sendCopyRequest(slot int, request *copyRequest) {
+	h := c.host
+	request.resendAt = h.Now.Add(c.sources[slot].window.getResendInterval())
 	h.Send(h.GetOwner(h.Group, slot), request.message)
 }
 
-func (r *Replica) expireCopies() {
-	for slot := range r.host.Layout.Replicas {
-		s := &r.sources[slot]
+func (c *copier) expireCopies() {
+	for slot := range c.host.Layout.Replicas {
+		s := &c.sources[slot]
 		for _, request := range [1 + maxOpenFetches]*copyRequest{&s.scan, &s.fetches[0], &s.fetches[1]} {
 			switch {
 			case request.message == nil:
-			case r.host.IsDue(request.sentAt.Add(copyTimeout)):
+			case c.host.IsDue(request.sentAt.Add(copyTimeout)):
 				*s = source{scanned: s.scanned, next: s.scanned, target: s.target}
-			case r.host.IsDue(request.resendAt) && !request.isJoining:
+			case c.host.IsDue(request.resendAt) && !request.isJoining:
 				request.keys = nil // a slow peer must not block the other copies
-				r.sendCopyRequest(slot, request)
+				c.sendCopyRequest(slot, request)
 			}
 		}
 	}
@@ -187,43 +199,43 @@ func (s *source) acceptReply(request *copyRequest, header *wire.CopyHeader, now 
 }
 
 // handleFetchReply leaves the fetch open until its records are joined, for which some may have to wait for the disk.
-func (r *Replica) handleFetchReply(slot int, m *wire.FetchReply) {
-	s, header := &r.sources[slot], m.CopyHeader
+func (c *copier) handleFetchReply(slot int, m *wire.FetchReply) {
+	s, header := &c.sources[slot], m.CopyHeader
 	index := slices.IndexFunc(s.fetches[:], func(fetch copyRequest) bool { return fetch.message != nil && fetch.id == m.ID })
-	if index < 0 || s.fetches[index].isJoining || r.hasUncheckedRecords(m) {
+	if index < 0 || s.fetches[index].isJoining || c.hasUncheckedRecords(m) {
 		return
 	}
 	s.fetches[index].isJoining = true
 	openCount := 1
 	finishJoin := func() {
 		if openCount--; openCount == 0 {
-			s.acceptReply(&s.fetches[index], &header, r.host.Now)
+			s.acceptReply(&s.fetches[index], &header, c.host.Now)
 		}
 	}
 	var copied record.Stored
 	for position, stored := range m.Records {
 		following := &m.Records[min(position+2, len(m.Records)-1)]
-		r.host.Store.Prefetch(following.Key)
+		c.host.Store.Prefetch(following.Key)
 		prefetch.Slice(following.Value)
-		r.host.Decode(stored.Key, stored.Value, &copied)
-		if r.host.Err() == nil && !r.skipOrphan(slot, stored.Key) {
-			if own := r.FindCachedStored(stored.Key); own != nil {
-				r.joinCopiedRecord(stored.Key, own, &copied)
+		c.host.Decode(stored.Key, stored.Value, &copied)
+		if c.host.Err() == nil && !c.skipOrphan(slot, stored.Key) {
+			if own := c.records.FindCachedStored(stored.Key); own != nil {
+				c.joiner.joinCopiedRecord(stored.Key, own, &copied)
 			} else {
 				openCount++
-				r.joinLater(stored, (*Replica).joinCopiedRecord, finishJoin)
+				c.joiner.joinLater(stored, (*joiner).joinCopiedRecord, finishJoin)
 			}
 		}
 	}
 	finishJoin()
 }
 
-// joinLater never calls done if the loader's queue is full. A fetch then times out.
-func (r *Replica) joinLater(stored wire.StoredRecord, join func(r *Replica, key storage.Key, own, copied *record.Stored), done func()) (isQueued bool) {
-	copied := new(record.Stored)
-	r.host.Decode(stored.Key, bytes.Clone(stored.Value), copied)
-	return r.LoadStoredLater(stored.Key, func(own *record.Stored) {
-		join(r, stored.Key, own, copied)
-		done()
-	})
+// isBehind implements Replica.IsCopyBehind.
+func (c *copier) isBehind() bool {
+	for slot := range c.host.Layout.Replicas {
+		if s := &c.sources[slot]; s.isCopying && c.host.IsDue(s.startTime.Add(maxCopyDuration)) {
+			return true
+		}
+	}
+	return false
 }

@@ -46,46 +46,46 @@ func (s *coverage) Code(c *codec.Coder) {
 }
 
 // saveCoverage also causes a report, after which the peers copy up to the new end.
-func (r *Replica) saveCoverage() {
-	r.host.Put(coverageKey, 0, &r.coverage)
-	r.coverage.end = r.host.Store.GetEnd()
+func (c *copier) saveCoverage() {
+	c.host.Put(coverageKey, 0, &c.coverage)
+	c.coverage.end = c.host.Store.GetEnd()
 }
 
-func (r *Replica) addCovered(exports ...wire.ExportID) {
-	if len(exports) == 0 || slices.Equal(exports, r.coverage.covered) {
+func (c *copier) addCovered(exports ...wire.ExportID) {
+	if len(exports) == 0 || slices.Equal(exports, c.coverage.covered) {
 		return
 	}
-	if union := r.coverage.covered.addExports(exports...); !slices.Equal(union, r.coverage.covered) {
-		r.coverage.covered = union
-		r.saveCoverage()
+	if union := c.coverage.covered.addExports(exports...); !slices.Equal(union, c.coverage.covered) {
+		c.coverage.covered = union
+		c.saveCoverage()
 	}
 }
 
 // hasOmittedRecords reports whether the store lacks records that its cursors have passed.
-func (r *Replica) hasOmittedRecords() bool {
-	return r.skippedOrphans != skippedOrphans{} || len(r.repair.lost) > 0
+func (c *copier) hasOmittedRecords() bool {
+	return c.skippedOrphans != skippedOrphans{} || len(c.repair.lost) > 0
 }
 
-func (r *Replica) listCovered() exportSet {
-	if r.hasOmittedRecords() {
+func (c *copier) listCovered() exportSet {
+	if c.hasOmittedRecords() {
 		return nil
 	}
-	return r.coverage.covered
+	return c.coverage.covered
 }
 
 // getCoverageEnd returns how far a peer must copy this log to cover listCovered.
-func (r *Replica) getCoverageEnd() storage.Position {
-	if len(r.listCovered()) == 0 {
+func (c *copier) getCoverageEnd() storage.Position {
+	if len(c.listCovered()) == 0 {
 		return 0
 	}
-	return max(r.coverage.end, r.repair.end)
+	return max(c.coverage.end, c.repair.end)
 }
 
 // forgetCoverage must precede each reset of a cursor, because the store may lack the records that it had passed.
-func (r *Replica) forgetCoverage() {
-	r.endRefill()
-	if len(r.coverage.covered)+len(r.coverage.created) > 0 {
-		r.coverage = coverage{}
-		r.saveCoverage()
+func (c *copier) forgetCoverage() {
+	c.refill.endRefill()
+	if len(c.coverage.covered)+len(c.coverage.created) > 0 {
+		c.coverage = coverage{}
+		c.saveCoverage()
 	}
 }

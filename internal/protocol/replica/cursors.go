@@ -58,6 +58,9 @@ func (boots *bootHistory) findIndex(boot wire.BootID) int {
 // cursorState relates this node's log to its peers'. It is in the same write-ahead log as the records,
 // so a rollback of the disk also rolls back the cursors, and the lost records are copied again.
 type cursorState struct {
+	host *host.Host
+	// boot names the current start. It is the last of boots.
+	boot wire.BootID
 	// boots is stored under bootsKey when its length changes. cursorsKey repeats the last element.
 	boots bootHistory
 	// copied says, by slot, how much of each peer's log has been joined.
@@ -84,8 +87,8 @@ func (s *cursorState) Code(c *codec.Coder) {
 }
 
 // loadCursors falls back to the values of an earlier release, which did not record what it had served.
-func (r *Replica) loadCursors(earlierBoots []wire.Cursor, earlierCursors [topology.MaxReplicas]wire.Cursor) {
-	h, s := r.host, &r.cursors
+func (s *cursorState) loadCursors(earlierBoots []wire.Cursor, earlierCursors [topology.MaxReplicas]wire.Cursor) {
+	h := s.host
 	if !h.Load(bootsKey, &s.boots) {
 		for _, start := range earlierBoots {
 			s.boots = append(s.boots, newBootRecord(start, h.GetDurableEnd()))
@@ -96,59 +99,63 @@ func (r *Replica) loadCursors(earlierBoots []wire.Cursor, earlierCursors [topolo
 	}
 }
 
-func (r *Replica) saveCursors() {
-	r.cursors.isUnsaved, r.cursors.nextSave = false, r.host.Now.Add(cursorSaveInterval)
-	r.host.PutUnreported(cursorsKey, 0, &r.cursors)
+func (s *cursorState) saveCursors() {
+	s.isUnsaved, s.nextSave = false, s.host.Now.Add(cursorSaveInterval)
+	s.host.PutUnreported(cursorsKey, 0, s)
+}
+
+func (s *cursorState) saveIfDue() {
+	if s.isUnsaved && s.host.IsDue(s.nextSave) {
+		s.saveCursors()
+	}
 }
 
 // keepBoots forgets all but the latest keptCount starts, and stores those.
-func (r *Replica) keepBoots(keptCount int) {
-	s := &r.cursors
+func (s *cursorState) keepBoots(keptCount int) {
 	s.boots = s.boots[max(0, len(s.boots)-keptCount):]
-	r.host.PutUnreported(bootsKey, 0, &s.boots)
-	r.saveCursors()
+	s.host.PutUnreported(bootsKey, 0, &s.boots)
+	s.saveCursors()
 }
 
 // beginBoot names a new start, which may reuse the log's positions from start on.
-func (r *Replica) beginBoot(start storage.Position) {
-	r.boot = wire.BootID(r.host.Random.Uint64() | 1)
-	r.cursors.boots = append(r.cursors.boots, newBootRecord(wire.Cursor{Boot: r.boot, Position: start}, start))
-	r.keepBoots(maxBootCount)
+func (s *cursorState) beginBoot(start storage.Position) {
+	s.boot = wire.BootID(s.host.Random.Uint64() | 1)
+	s.boots = append(s.boots, newBootRecord(wire.Cursor{Boot: s.boot, Position: start}, start))
+	s.keepBoots(maxBootCount)
 }
 
 // recordServedCursor precedes a scan up to cursor for the peer at slot.
-func (r *Replica) recordServedCursor(slot int, cursor wire.Cursor) {
-	s := &r.cursors
+func (s *cursorState) recordServedCursor(slot int, cursor wire.Cursor) {
 	if index := s.boots.findIndex(cursor.Boot); index >= 0 && s.boots[index].served[slot] < cursor.Position {
 		s.boots[index].served[slot], s.isUnsaved = cursor.Position, true
 	}
 }
 
 // saveServedCursor is recordServedCursor for a cursor that must outlast a crash.
-func (r *Replica) saveServedCursor(slot int, cursor wire.Cursor) {
-	if r.limitToServed(slot, cursor) != cursor {
-		r.recordServedCursor(slot, cursor)
-		r.saveCursors()
+func (s *cursorState) saveServedCursor(slot int, cursor wire.Cursor) {
+	if s.limitToServed(slot, cursor) != cursor {
+		s.recordServedCursor(slot, cursor)
+		s.saveCursors()
 	}
 }
 
 // hasServed reports whether this log includes all that the peer at slot has read to obtain cursor.
-func (r *Replica) hasServed(slot int, cursor wire.Cursor) bool {
-	return r.resolveCursor(r.limitToServed(slot, cursor)) == cursor.Position
+func (s *cursorState) hasServed(slot int, cursor wire.Cursor) bool {
+	return s.resolveCursor(s.limitToServed(slot, cursor)) == cursor.Position
 }
 
 // limitToServed returns cursor, which is from the peer at slot, with at most the position that this node remembers serving to it.
-func (r *Replica) limitToServed(slot int, cursor wire.Cursor) wire.Cursor {
-	if index := r.cursors.boots.findIndex(cursor.Boot); index >= 0 {
-		cursor.Position = min(cursor.Position, r.cursors.boots[index].served[slot])
+func (s *cursorState) limitToServed(slot int, cursor wire.Cursor) wire.Cursor {
+	if index := s.boots.findIndex(cursor.Boot); index >= 0 {
+		cursor.Position = min(cursor.Position, s.boots[index].served[slot])
 	}
 	return cursor
 }
 
 // resolveCursor returns the position up to which this log equals the log that a
 // peer read to obtain cursor.
-func (r *Replica) resolveCursor(cursor wire.Cursor) storage.Position {
-	boots := r.cursors.boots
+func (s *cursorState) resolveCursor(cursor wire.Cursor) storage.Position {
+	boots := s.boots
 	switch index := boots.findIndex(cursor.Boot); index {
 	case -1:
 		return 0
@@ -158,4 +165,8 @@ func (r *Replica) resolveCursor(cursor wire.Cursor) storage.Position {
 		// An old disk ends before the cursor, and later starts reuse the positions.
 		return min(cursor.Position, boots[index+1].start.Position)
 	}
+}
+
+func (s *cursorState) hasCopied(slot int, end wire.Cursor) bool {
+	return hasReached(s.copied[slot], end)
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/verdict"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/recovery"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
@@ -25,42 +27,56 @@ const (
 	maxDisputeReadCount = 256
 )
 
+// disputer finds the marks that no majority has endorsed, and voids them.
+type disputer struct {
+	host      *host.Host
+	recovery  *recovery.Recovery
+	readiness readiness
+	records   *RecordStore
+	resolver  *Resolver
+	table     disputeTable
+	// lastActive describes nothing in an active node. After a salvage, it has only successors.
+	lastActive lastActive
+}
+
 // isDisputed reports whether this owner has only copied mark and would refuse it.
 // stored is the record at key, and has mark. After a restore, the lack of an endorsement proves nothing.
-func (r *Replica) isDisputed(key storage.Key, stored *record.Record, mark *record.Mark) bool {
-	d := r.disputes.byKey[disputeKey{key, mark.Digest}]
-	return d != nil && d.incarnation != 0 && d.incarnation == r.recovery.GetProgress().Incarnation &&
-		slices.Equal(d.signerSets, stored.ListSignerSets(mark)) && !r.host.FindEpoch(key).MayLackHistory(key.Round)
+func (p *disputer) isDisputed(key storage.Key, stored *record.Record, mark *record.Mark) bool {
+	d := p.table.byKey[disputeKey{key, mark.Digest}]
+	return d != nil && d.incarnation != 0 && d.incarnation == p.recovery.GetProgress().Incarnation &&
+		slices.Equal(d.signerSets, stored.ListSignerSets(mark)) && !p.host.FindEpoch(key).MayLackHistory(key.Round)
 }
 
 // isOmitted reports whether replies omit mark. An early vote does so only for a dispute that will outlast the recovery.
-func (r *Replica) isOmitted(key storage.Key, stored *record.Record, mark *record.Mark) bool {
-	return r.isDisputed(key, stored, mark) && (r.host.Active || r.keepsDisputes())
+func (p *disputer) isOmitted(key storage.Key, stored *record.Record, mark *record.Mark) bool {
+	return p.isDisputed(key, stored, mark) && (p.host.Active || p.keepsDisputes())
 }
 
 // keepsDisputes reports whether the disputes of the disk's last active incarnation also hold for the recovery's. They
 // do unless the disk has lost records, or an incarnation on another disk may have voted between the two.
-func (r *Replica) keepsDisputes() bool { return !r.recovery.IsKnownStale() && r.hasOnlyOwnSuccessors() }
+func (p *disputer) keepsDisputes() bool {
+	return !p.recovery.IsKnownStale() && p.lastActive.hasOnlyOwnSuccessors()
+}
 
 // isRefused reports whether an owner with the members in conflicting refuses every certificate within one of sets, now and later.
-func (r *Replica) isRefused(epoch *registry.Epoch, round uint64, sets []bitset.Set, conflicting bitset.Set) bool {
+func isRefused(state *registry.State, epoch *registry.Epoch, round uint64, sets []bitset.Set, conflicting bitset.Set) bool {
 	return !slices.ContainsFunc(sets, func(members bitset.Set) bool {
-		facts := verdict.Facts{Epoch: epoch, Relations: r.host.Registry.Signers.Resolve(epoch), Round: round, Valid: members, Conflicting: conflicting}
+		facts := verdict.Facts{Epoch: epoch, Relations: state.Signers.Resolve(epoch), Round: round, Valid: members, Conflicting: conflicting}
 		return verdict.Evaluate(&facts).Verdict != certificate.VerdictRefuse
 	})
 }
 
 // joinAndDispute joins copied into stored, and reports whether stored must be written. It disputes
 // the marks that this owner would refuse and has not endorsed, and those that are void in copied.
-func (r *Replica) joinAndDispute(epoch *registry.Epoch, key storage.Key, stored, copied *record.Record) bool {
-	r.retainLastActiveSigners(key, stored)
-	if epoch.MayLackHistory(key.Round) || !r.host.Active && r.recovery.IsKnownStale() && len(copied.VoidMarks) == 0 {
+func (p *disputer) joinAndDispute(epoch *registry.Epoch, key storage.Key, stored, copied *record.Record) bool {
+	p.lastActive.retainSigners(key, stored)
+	if epoch.MayLackHistory(key.Round) || !p.host.Active && p.recovery.IsKnownStale() && len(copied.VoidMarks) == 0 {
 		return stored.Join(copied)
 	}
 	// unendorsed has, for each mark that this owner lacks, the members that its record has with another digest.
 	unendorsed := make([]record.StatementSet, 0, 2)
 	for _, mark := range copied.Marks {
-		if own := stored.FindMark(mark.Digest); own == nil || r.isDisputed(key, stored, own) {
+		if own := stored.FindMark(mark.Digest); own == nil || p.isDisputed(key, stored, own) {
 			unendorsed = append(unendorsed, record.StatementSet{Digest: mark.Digest, Members: stored.GetOtherSigners(mark.Digest)})
 		}
 	}
@@ -71,15 +87,15 @@ func (r *Replica) joinAndDispute(epoch *registry.Epoch, key storage.Key, stored,
 			// The mark is void here. A write makes the peer fetch this record, and dispute its mark. Two records
 			// with void marks would rewrite each other without end.
 			isChanged = isChanged || len(copied.VoidMarks) == 0
-		} else if sets := stored.ListSignerSets(mark); !r.isDisputed(key, stored, mark) && r.mayDispute(epoch, key, sets, stored, other) {
-			r.addDispute(disputeKey{key, mark.Digest}, sets, r.recovery.GetProgress().Incarnation)
+		} else if sets := stored.ListSignerSets(mark); !p.isDisputed(key, stored, mark) && p.mayDispute(epoch, key, sets, stored, other) {
+			p.addDispute(disputeKey{key, mark.Digest}, sets, p.recovery.GetProgress().Incarnation)
 		}
 	}
 	for _, void := range copied.VoidMarks {
 		// A recovering owner may yet copy the mark from another peer.
-		isMarked := stored.FindMark(void.Digest) != nil || !r.host.Active && stored.FindVoidMark(void.Digest) == nil
-		if sets, d := copied.ListSignerSets(&void), r.disputes.byKey[disputeKey{key, void.Digest}]; isMarked && (d == nil || d.incarnation == 0 && !slices.Equal(d.signerSets, sets)) {
-			r.addDispute(disputeKey{key, void.Digest}, sets, 0)
+		isMarked := stored.FindMark(void.Digest) != nil || !p.host.Active && stored.FindVoidMark(void.Digest) == nil
+		if sets, d := copied.ListSignerSets(&void), p.table.byKey[disputeKey{key, void.Digest}]; isMarked && (d == nil || d.incarnation == 0 && !slices.Equal(d.signerSets, sets)) {
+			p.addDispute(disputeKey{key, void.Digest}, sets, 0)
 		}
 	}
 	return isChanged
@@ -87,43 +103,43 @@ func (r *Replica) joinAndDispute(epoch *registry.Epoch, key storage.Key, stored,
 
 // mayDispute reports whether this owner, which has just copied a mark with sets into stored, cannot have endorsed it.
 // other has the mark's digest, and the members that stored had with another digest before that.
-func (r *Replica) mayDispute(epoch *registry.Epoch, key storage.Key, sets []bitset.Set, stored *record.Record, other record.StatementSet) bool {
-	if r.host.Active {
-		return r.IsServing() && r.isRefused(epoch, key.Round, sets, stored.GetConflicting())
+func (p *disputer) mayDispute(epoch *registry.Epoch, key storage.Key, sets []bitset.Set, stored *record.Record, other record.StatementSet) bool {
+	if p.host.Active {
+		return p.readiness.isServing() && isRefused(p.host.Registry, epoch, key.Round, sets, stored.GetConflicting())
 	}
-	if r.lastActive.size == 0 {
+	if p.lastActive.size == 0 {
 		return false
 	}
-	if r.host.Store.MayHaveChanged(key, r.recovery.GetProgress().Position) {
-		other.Members = (&record.Record{Sets: r.lastActive.signers[key]}).GetOtherSigners(other.Digest)
+	if p.host.Store.MayHaveChanged(key, p.recovery.GetProgress().Position) {
+		other.Members = (&record.Record{Sets: p.lastActive.signers[key]}).GetOtherSigners(other.Digest)
 	}
-	return r.wasRefused(epoch, key.Round, sets, other.Members)
+	return p.lastActive.wasRefused(epoch, key.Round, sets, other.Members)
 }
 
 // renewDisputes runs at the end of a recovery.
-func (r *Replica) renewDisputes() {
-	last := r.recovery.GetProgress().Incarnation
-	if !r.keepsDisputes() {
+func (p *disputer) renewDisputes() {
+	last := p.recovery.GetProgress().Incarnation
+	if !p.keepsDisputes() {
 		return
 	}
-	for index, d := range r.disputes.entries {
+	for index, d := range p.table.entries {
 		// A successor's disputes are from a crash between this write and that of its activation.
-		if d.incarnation == last || slices.Contains(r.lastActive.successors, d.incarnation) {
-			d.incarnation, r.disputes.unsaved = r.recovery.GetIncarnation(), append(r.disputes.unsaved, index)
+		if d.incarnation == last || slices.Contains(p.lastActive.successors, d.incarnation) {
+			d.incarnation, p.table.unsaved = p.recovery.GetIncarnation(), append(p.table.unsaved, index)
 		}
 	}
-	r.saveDisputes()
+	p.table.save(p.host)
 }
 
-func (r *Replica) addDispute(key disputeKey, sets []bitset.Set, incarnation quorum.Incarnation) {
-	if d := (&dispute{disputeKey: key, signerSets: slices.Clone(sets), incarnation: incarnation}); r.disputes.addDispute(d) {
-		r.sendDisputeRead(d)
+func (p *disputer) addDispute(key disputeKey, sets []bitset.Set, incarnation quorum.Incarnation) {
+	if d := (&dispute{disputeKey: key, signerSets: slices.Clone(sets), incarnation: incarnation}); p.table.addDispute(d) {
+		p.sendDisputeRead(d)
 	}
 }
 
-func (r *Replica) sendDisputeRead(d *dispute) {
-	h, t := r.host, &r.disputes
-	if !r.IsServing() {
+func (p *disputer) sendDisputeRead(d *dispute) {
+	h, t := p.host, &p.table
+	if !p.readiness.isServing() {
 		d.nextRead, t.queue = time.Time{}, append(t.queue, d)
 		return
 	}
@@ -139,49 +155,60 @@ func (r *Replica) sendDisputeRead(d *dispute) {
 	h.Broadcast(h.Group, 0, &wire.Read{Dependency: h.DependOn(d.version), ID: d.id, Key: d.Key})
 }
 
-func (r *Replica) repeatDisputeReads() {
-	t := &r.disputes
-	for readCount := 0; len(t.queue) > 0 && readCount < maxDisputeReadCount && r.IsServing() && r.host.IsDue(t.queue[0].nextRead); {
+func (p *disputer) repeatDisputeReads() {
+	t := &p.table
+	for readCount := 0; len(t.queue) > 0 && readCount < maxDisputeReadCount && p.readiness.isServing() && p.host.IsDue(t.queue[0].nextRead); {
 		d := t.queue[0]
 		t.queue[0], t.queue = nil, t.queue[1:]
 		if t.byKey[d.disputeKey] == d {
-			r.sendDisputeRead(d)
+			p.sendDisputeRead(d)
 			readCount++
 		}
 	}
 }
 
-func (r *Replica) handleDisputeReply(slot int, m *wire.ReadReply) {
-	h, d := r.host, r.disputes.byID[m.ID]
+func (p *disputer) handleDisputeReply(slot int, m *wire.ReadReply) {
+	h, d := p.host, p.table.byID[m.ID]
 	if d == nil {
 		return
 	}
 	epoch := h.FindEpoch(d.Key)
-	if epoch.Version != d.version || epoch.MayLackHistory(d.Round) || !r.IsResolved(epoch) || !d.tally.Add(slot, &m.Vector) {
+	if epoch.Version != d.version || epoch.MayLackHistory(d.Round) || !p.resolver.IsResolved(epoch) || !d.tally.Add(slot, &m.Vector) {
 		return
 	}
 	d.refusing &^= bitset.Only(slot)
 	if m.Record.FindMark(d.digest) != nil {
 		d.marking |= bitset.Only(slot)
-	} else if r.isRefused(epoch, d.Round, d.signerSets, m.Record.GetConflicting()) {
+	} else if isRefused(p.host.Registry, epoch, d.Round, d.signerSets, m.Record.GetConflicting()) {
 		d.refusing |= bitset.Only(slot)
 	}
 	switch {
 	case d.marking.Count() >= h.Layout.BlockingCount():
-		r.disputes.removeDispute(d.disputeKey)
+		p.table.removeDispute(d.disputeKey)
 	case (d.refusing & d.tally.GetValid()).Count() >= h.Layout.Majority():
-		delete(r.disputes.byID, d.id)
-		r.loadRecordLater(d.Key, func(stored *record.Record) { r.voidMark(d, stored) }) // If the queue is full, the next read repeats this.
+		delete(p.table.byID, d.id)
+		p.records.loadRecordLater(d.Key, func(stored *record.Record) { p.voidMark(d, stored) }) // If the queue is full, the next read repeats this.
 	}
 }
 
-func (r *Replica) voidMark(d *dispute, stored *record.Record) {
-	epoch := r.host.FindEpoch(d.Key)
-	if !r.IsServing() || epoch.MayLackHistory(d.Round) {
+func (p *disputer) voidMark(d *dispute, stored *record.Record) {
+	epoch := p.host.FindEpoch(d.Key)
+	if !p.readiness.isServing() || epoch.MayLackHistory(d.Round) {
 		return
 	}
-	r.saveRecord(epoch, d.Key, stored, stored.VoidMark(d.digest, d.signerSets))
-	if r.disputes.byKey[d.disputeKey] == d {
-		r.disputes.removeDispute(d.disputeKey)
+	p.records.saveRecord(epoch, d.Key, stored, stored.VoidMark(d.digest, d.signerSets))
+	if p.table.byKey[d.disputeKey] == d {
+		p.table.removeDispute(d.disputeKey)
 	}
+}
+
+// joinAndSaveDisputes is joinAndDispute, after which stored may be written.
+func (p *disputer) joinAndSaveDisputes(epoch *registry.Epoch, key storage.Key, stored, copied *record.Record) bool {
+	isChanged := p.joinAndDispute(epoch, key, stored, copied)
+	if len(p.table.unsaved) > 0 {
+		// No crash may leave a copied mark without its dispute. That write reuses the store's buffer, which stored aliases.
+		stored.Sets = stored.CopyStatements(bitset.Every)
+		p.table.save(p.host)
+	}
+	return isChanged
 }

@@ -91,20 +91,18 @@ func (t *disputeTable) removeDispute(key disputeKey) {
 	}
 }
 
-func (r *Replica) loadDisputes() {
-	h, t := r.host, &r.disputes
+func (t *disputeTable) load(h *host.Host) {
 	t.byKey, t.byID = make(map[disputeKey]*dispute), make(map[wire.RequestID]*dispute)
 	h.Load(disputeCountKey, &t.storedCount)
 	for index := range int(t.storedCount) {
-		// A salvage may have lost an entry, and a crash in saveDisputes may have left one twice.
+		// A salvage may have lost an entry, and a crash in save may have left one twice.
 		if d := new(dispute); h.Load(getDisputeEntryKey(index), d) && t.addDispute(d) {
 			t.queue = append(t.queue, d)
 		}
 	}
 }
 
-func (r *Replica) saveDisputes() {
-	h, t := r.host, &r.disputes
+func (t *disputeTable) save(h *host.Host) {
 	for _, index := range t.unsaved {
 		if index < len(t.entries) {
 			h.PutUnreported(getDisputeEntryKey(index), 0, t.entries[index])

@@ -4,6 +4,8 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/recovery"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
@@ -43,41 +45,50 @@ func (e *earlyKeys) addCopiedKey(key storage.Key) {
 	e.copied[key] = true
 }
 
-// IsVotingEarly reports whether the node recovers, and merges and reads the records for which IsServingKey is true.
-func (r *Replica) IsVotingEarly() bool {
-	return r.recovery.IsVotingEarly() && r.log.GetSplitView() == nil
+// KeyGate decides on which keys this owner may vote, and during a recovery copies the keys that votes wait for.
+type KeyGate struct {
+	host      *host.Host
+	recovery  *recovery.Recovery
+	readiness readiness
+	records   *RecordStore
+	joiner    *joiner
+	// copier has the latency of each peer.
+	copier *copier
+	// fencedBoots has, by slot, the start of the peer that has answered the latest fence.
+	fencedBoots [topology.MaxReplicas]wire.BootID
+	// earlyKeys is nil until a recovery begins early votes. abandonedWaiters are those of an earlier set's copies.
+	earlyKeys        *earlyKeys
+	abandonedWaiters []func()
 }
 
-// IsVoting reports whether the node may merge and read any record, if necessary after AwaitKeyCopy.
-func (r *Replica) IsVoting() bool { return r.IsServing() || r.IsVotingEarly() }
-
 // IsServingKey reports whether the node may merge and read the record at key, whose epoch it must know.
-func (r *Replica) IsServingKey(key storage.Key) bool {
-	return r.IsServing() || r.IsVotingEarly() && (r.earlyKeys.hasKey(key) || r.host.FindEpoch(key).IsPruned(key.Round))
+func (g *KeyGate) IsServingKey(key storage.Key) bool {
+	return g.readiness.isServing() || g.readiness.isVotingEarly() && (g.earlyKeys.hasKey(key) || g.host.FindEpoch(key).IsPruned(key.Round))
 }
 
 // NeedsKeyCopy reports whether a merge or a read of key must wait for AwaitKeyCopy.
-func (r *Replica) NeedsKeyCopy(key storage.Key) bool {
-	return r.IsVotingEarly() && !r.IsServingKey(key)
+func (g *KeyGate) NeedsKeyCopy(key storage.Key) bool {
+	return g.readiness.isVotingEarly() && !g.IsServingKey(key)
 }
 
 // discardEarlyKeys runs for a new incarnation, and at the end of a recovery. The waiters of open copies resume at the next tick.
-func (r *Replica) discardEarlyKeys() {
-	if r.earlyKeys != nil {
-		for _, open := range r.earlyKeys.queue {
-			r.abandonedWaiters = append(r.abandonedWaiters, open.waiters...)
+func (g *KeyGate) discardEarlyKeys() {
+	if g.earlyKeys != nil {
+		for _, open := range g.earlyKeys.queue {
+			g.abandonedWaiters = append(g.abandonedWaiters, open.waiters...)
 		}
 	}
-	r.earlyKeys = nil
+	g.earlyKeys = nil
 }
 
 // restartEarlySource discards what the peer at slot has answered before its latest fence reply, even in the same
 // start: its disk may have been stale then, and count as trusted now.
-func (r *Replica) restartEarlySource(slot int) {
-	if e := r.earlyKeys; e != nil {
+func (g *KeyGate) restartEarlySource(slot int, boot wire.BootID) {
+	g.fencedBoots[slot] = boot
+	if e := g.earlyKeys; e != nil {
 		e.scans[slot] = roundScan{}
 		for _, open := range e.queue {
-			open.id, open.joined = r.newKeyCopyID(open.key), open.joined&^bitset.Only(slot)
+			open.id, open.joined = g.newKeyCopyID(open.key), open.joined&^bitset.Only(slot)
 		}
 	}
 }

@@ -21,7 +21,9 @@ const exportHashBitCount = 48
 
 // exporter is the source's side of its peers' refills.
 type exporter struct {
-	*Replica
+	host    *host.Host
+	cursors *cursorState
+	copier  *copier
 	// replies has, by slot, the last answer to an ExportRequest.
 	replies        [topology.MaxReplicas]wire.ExportReply
 	openReadCounts [topology.MaxReplicas]int
@@ -31,9 +33,9 @@ type exporter struct {
 func (e *exporter) handleExportRequest(from host.Peer, slot int, m *wire.ExportRequest) {
 	h, reply := e.host, &e.replies[slot]
 	if reply.ID != m.ID {
-		if *reply = (wire.ExportReply{ID: m.ID}); !e.hasOmittedRecords() {
+		if *reply = (wire.ExportReply{ID: m.ID}); !e.copier.hasOmittedRecords() {
 			reply.Export = e.createExport(m.ID)
-			e.saveServedCursor(slot, reply.Export.End)
+			e.cursors.saveServedCursor(slot, reply.Export.End)
 		}
 	}
 	h.SendWhenDurable(from, reply)
@@ -41,20 +43,20 @@ func (e *exporter) handleExportRequest(from host.Peer, slot int, m *wire.ExportR
 
 // createExport hashes the peer's request into the ID, because a reverted process repeats its own random values.
 func (e *exporter) createExport(request wire.RequestID) wire.Export {
-	h, s := e.host, &e.coverage
-	end := wire.Cursor{Boot: e.boot, Position: h.Store.GetEnd()}
+	h, s := e.host, &e.copier.coverage
+	end := wire.Cursor{Boot: e.cursors.boot, Position: h.Store.GetEnd()}
 	count := slices.Max(slices.Concat(s.covered, exportSet{0}))>>exportHashBitCount + 1
 	hash := xxhash.Sum64(fmt.Append(nil, request, end, h.Now.UnixNano()))
 	id := count<<exportHashBitCount | wire.ExportID(hash>>(64-exportHashBitCount)|1)
 	s.covered, s.created = s.covered.addExports(id), s.created.addExports(id)
-	e.saveCoverage()
+	e.copier.saveCoverage()
 	return wire.Export{ID: id, End: end, Size: h.Store.GetLogSize(), Copied: slices.Clone(e.cursors.copied[:h.Layout.Replicas])}
 }
 
 func (e *exporter) handleRangeRead(from host.Peer, slot int, m *wire.RangeRead) {
 	h, reply := e.host, &wire.RangeReply{Request: *m}
 	switch {
-	case !slices.Contains(e.coverage.created, m.Export) || !e.hasServed(slot, m.Horizon):
+	case !slices.Contains(e.copier.coverage.created, m.Export) || !e.cursors.hasServed(slot, m.Horizon):
 		reply.Dependency = h.DependOn(0)
 		h.Send(from, reply)
 		return
@@ -64,7 +66,7 @@ func (e *exporter) handleRangeRead(from host.Peer, slot int, m *wire.RangeRead) 
 	e.openReadCounts[slot]++
 	var hasOrphan bool
 	var err error
-	buffer, epochCount, policy := e.buffers.Take(), h.Registry.EpochCount(), e.getCopyPacing()
+	buffer, epochCount, policy := e.buffers.Take(), h.Registry.EpochCount(), getCopyPacing(h)
 	h.Environment.Offload(host.WorkCopy, func() {
 		reply.Records = (*buffer)[:0]
 		hasOrphan, err = readRange(h.Store, policy.StartJob(), reply, epochCount)
@@ -88,11 +90,11 @@ func (e *exporter) handleRangeRead(from host.Peer, slot int, m *wire.RangeRead) 
 
 // raiseHorizon returns a cursor of this start that follows horizon and every relocated record.
 func (e *exporter) raiseHorizon(slot int, horizon wire.Cursor) wire.Cursor {
-	if horizon.Boot != e.boot {
+	if horizon.Boot != e.cursors.boot {
 		horizon = e.cursors.boots[len(e.cursors.boots)-1].start
 	}
 	horizon.Position = max(horizon.Position, e.host.Store.GetRelocationEnd())
-	e.saveServedCursor(slot, horizon)
+	e.cursors.saveServedCursor(slot, horizon)
 	return horizon
 }
 

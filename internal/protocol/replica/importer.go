@@ -40,6 +40,7 @@ func newImporter(s *refill) *importer {
 		reader:  rangeReader{host: h, source: s.getSource(), export: &s.export, window: newRangeWindow(s.limits.MaxRangeSize), next: s.next, horizon: s.horizon},
 		ownKeys: make(keyFilter, min(minOwnKeyWordCount+s.export.Size/exportBytesPerOwnKeyWord, maxOwnKeyWordCount)),
 	}
+	s.copier.records.writtenKeys = i.ownKeys
 	h.Logger.Info("importing the log of a peer", "source", s.getSource().Node, "bytes", s.export.Size, "importedBytes", s.importedSize)
 	end, scanned := h.Store.GetEnd(), make(keyFilter, len(i.ownKeys))
 	var err error
@@ -121,46 +122,30 @@ func (i *importer) listPendingRecords() bool {
 
 // joinOwnKeys removes the records of own keys from pending, and reports whether all are joined.
 func (i *importer) joinOwnKeys() (isDone bool) {
-	r := i.refill.Replica
+	h, c := i.refill.host, i.refill.copier
 	isDone = true
 	var copied record.Stored
 	i.pending = slices.DeleteFunc(i.pending, func(next storage.Record) bool {
 		if !i.ownKeys.mayContain(next.Key) {
 			return false
 		}
-		if r.host.IsBacklogged() || i.openJoinCount == maxOpenJoinCount {
+		if h.IsBacklogged() || i.openJoinCount == maxOpenJoinCount {
 			isDone = false
 			return false
 		}
-		r.host.Decode(next.Key, next.Value, &copied)
-		if own := r.FindCachedStored(next.Key); own != nil && r.host.Err() == nil {
-			r.joinImportedRecord(next.Key, own, &copied)
+		h.Decode(next.Key, next.Value, &copied)
+		if own := c.records.FindCachedStored(next.Key); own != nil && h.Err() == nil {
+			c.joiner.joinImportedRecord(next.Key, own, &copied)
 			return true
 		}
 		isDone = false
-		isQueued := r.joinLater(wire.StoredRecord{Key: next.Key, Value: next.Value}, (*Replica).joinImportedRecord, func() { i.openJoinCount-- })
+		isQueued := c.joiner.joinLater(wire.StoredRecord{Key: next.Key, Value: next.Value}, (*joiner).joinImportedRecord, func() { i.openJoinCount-- })
 		if isQueued {
 			i.openJoinCount++
 		}
 		return isQueued
 	})
-	return isDone && r.host.Err() == nil
-}
-
-// joinImportedRecord is joinCopiedRecord that also takes the void marks. They stand for marks that the source has joined, and whose
-// other copies this node will not read. Without them, an earlier version in the export would also revive its mark.
-func (r *Replica) joinImportedRecord(key storage.Key, own, imported *record.Stored) {
-	r.joinCopiedRecord(key, own, imported)
-	epoch, source := r.host.FindEpoch(key), &imported.Record
-	if len(source.VoidMarks) == 0 || epoch.IsPruned(key.Round) {
-		return
-	}
-	stored := r.auditor.Authenticate(key, r.loadStored(key))
-	isChanged := stored.JoinVoidMarks(source)
-	for _, void := range source.VoidMarks {
-		isChanged = stored.VoidMark(void.Digest, source.ListSignerSets(&void)) || isChanged
-	}
-	r.saveRecord(epoch, key, stored, isChanged)
+	return isDone && h.Err() == nil
 }
 
 // writeBatch includes the progress. If a crash could separate the two, the next start would replace records by earlier versions.
@@ -180,7 +165,7 @@ func (i *importer) writeBatch() {
 	startTime := h.Now
 	h.RunWhenDurable(func() { i.finishBatch(h.Now.Sub(startTime)) })
 	if s.isImported() {
-		s.importer = nil
+		s.stopImporter()
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/record"
-	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
@@ -24,57 +23,57 @@ type keyCopy struct {
 
 // AwaitKeyCopy must follow a true result of NeedsKeyCopy. Unless it returns false or the node fails
 // first, it calls done in a later event, also if the copy has failed.
-func (r *Replica) AwaitKeyCopy(key storage.Key, done func()) (isQueued bool) {
-	h, e := r.host, r.earlyKeys
+func (g *KeyGate) AwaitKeyCopy(key storage.Key, done func()) (isQueued bool) {
+	h, e := g.host, g.earlyKeys
 	open := e.copies[key]
 	switch {
 	case open == nil && len(e.copies) == maxKeyCopyCount, open != nil && len(open.waiters) == maxKeyWaiterCount:
 		return false
 	case open == nil:
-		open = &keyCopy{id: r.newKeyCopyID(key), key: key, deadline: h.Now.Add(keyCopyTimeout)}
+		open = &keyCopy{id: g.newKeyCopyID(key), key: key, deadline: h.Now.Add(keyCopyTimeout)}
 		e.copies[key] = open
-		r.sendKeyCopy(open)
+		g.sendKeyCopy(open)
 	}
 	open.waiters = append(open.waiters, done)
 	return true
 }
 
-func (r *Replica) newKeyCopyID(key storage.Key) wire.RequestID {
-	return r.host.NewRecordRequestID(key, certificate.Digest{})
+func (g *KeyGate) newKeyCopyID(key storage.Key) wire.RequestID {
+	return g.host.NewRecordRequestID(key, certificate.Digest{})
 }
 
-func (r *Replica) sendKeyCopy(open *keyCopy) {
-	h, e := r.host, r.earlyKeys
+func (g *KeyGate) sendKeyCopy(open *keyCopy) {
+	h, e := g.host, g.earlyKeys
 	open.resendAt, e.queue = h.Now.Add(minCopyResendInterval), append(e.queue, open)
 	request := &wire.KeyCopy{Dependency: h.DependOn(h.FindEpoch(open.key).Version), ID: open.id, Key: open.key}
-	for slot := range (r.recovery.GetUncopied() &^ open.joined).All() {
-		request.Boot = r.fenceEnds[slot].Boot
+	for slot := range (g.recovery.GetUncopied() &^ open.joined).All() {
+		request.Boot = g.fencedBoots[slot]
 		h.Send(h.GetOwner(h.Group, slot), request)
 	}
 }
 
 // expireKeyCopies repeats the requests that are due, and resumes the waiters of the copies that have ended without a reply.
-func (r *Replica) expireKeyCopies() {
-	waiters := r.abandonedWaiters
-	r.abandonedWaiters = nil
+func (g *KeyGate) expireKeyCopies() {
+	waiters := g.abandonedWaiters
+	g.abandonedWaiters = nil
 	for _, done := range waiters {
 		done()
 	}
-	for e := r.earlyKeys; e != nil && len(e.queue) > 0 && r.host.IsDue(e.queue[0].resendAt); {
+	for e := g.earlyKeys; e != nil && len(e.queue) > 0 && g.host.IsDue(e.queue[0].resendAt); {
 		open := e.queue[0]
 		e.queue[0], e.queue = nil, e.queue[1:]
-		if e.copies[open.key] == open && !r.finishKeyCopy(open) {
-			r.sendKeyCopy(open)
+		if e.copies[open.key] == open && !g.finishKeyCopy(open) {
+			g.sendKeyCopy(open)
 		}
 	}
 }
 
 // finishKeyCopy ends open if it has succeeded, is unneeded or has timed out, and reports whether it did.
-func (r *Replica) finishKeyCopy(open *keyCopy) bool {
-	e := r.earlyKeys
-	if r.recovery.CanVoteAfterReading(open.joined) {
+func (g *KeyGate) finishKeyCopy(open *keyCopy) bool {
+	e := g.earlyKeys
+	if g.recovery.CanVoteAfterReading(open.joined) {
 		e.addCopiedKey(open.key)
-	} else if !r.IsServingKey(open.key) && !r.host.IsDue(open.deadline) {
+	} else if !g.IsServingKey(open.key) && !g.host.IsDue(open.deadline) {
 		return false
 	}
 	waiters := open.waiters
@@ -86,47 +85,34 @@ func (r *Replica) finishKeyCopy(open *keyCopy) bool {
 	return true
 }
 
-// handleKeyCopy answers with what the store has, as for a scan. The sender knows how this disk counts.
-func (r *Replica) handleKeyCopy(from host.Peer, m *wire.KeyCopy) {
-	h := r.host
-	if m.Boot != r.boot || h.FindEpoch(m.Key) == nil {
-		return
-	}
-	r.useStored(m.Key, func(stored *record.Stored) {
-		reply := &wire.KeyCopyReply{KeyCopy: *m, Value: *stored}
-		reply.Dependency = h.DependOn(h.Registry.Size())
-		h.SendWhenDurable(from, reply)
-	})
-}
-
-func (r *Replica) handleKeyCopyReply(slot int, m *wire.KeyCopyReply) {
-	if r.findKeyCopy(m) == nil {
+func (g *KeyGate) handleKeyCopyReply(slot int, m *wire.KeyCopyReply) {
+	if g.findKeyCopy(m) == nil {
 		return
 	}
 	join := func(own *record.Stored) {
-		open := r.findKeyCopy(m)
+		open := g.findKeyCopy(m)
 		if open == nil {
 			return
 		}
 		if own != nil {
-			r.joinCopiedRecord(m.Key, own, &m.Value)
+			g.joiner.joinCopiedRecord(m.Key, own, &m.Value)
 		}
 		open.joined |= bitset.Only(slot)
-		r.finishKeyCopy(open)
+		g.finishKeyCopy(open)
 	}
 	if m.Value.IsEmpty() {
 		join(nil)
-	} else if !r.host.IsBacklogged() {
-		r.useStored(m.Key, join)
+	} else if !g.host.IsBacklogged() {
+		g.records.useStored(m.Key, join)
 	}
 }
 
 // findKeyCopy returns the open copy that m answers, or nil.
-func (r *Replica) findKeyCopy(m *wire.KeyCopyReply) *keyCopy {
-	if r.earlyKeys == nil {
+func (g *KeyGate) findKeyCopy(m *wire.KeyCopyReply) *keyCopy {
+	if g.earlyKeys == nil {
 		return nil
 	}
-	if open := r.earlyKeys.copies[m.Key]; open != nil && open.id == m.ID {
+	if open := g.earlyKeys.copies[m.Key]; open != nil && open.id == m.ID {
 		return open
 	}
 	return nil

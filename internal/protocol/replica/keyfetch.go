@@ -8,6 +8,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
@@ -26,33 +27,42 @@ type keyFetch struct {
 	deadline time.Time
 }
 
+// keyFetcher has the open keyFetches, oldest first.
+type keyFetcher struct {
+	host      *host.Host
+	readiness readiness
+	records   *RecordStore
+	joiner    *joiner
+	fetches   []keyFetch
+}
+
 // fetchRecord reads key at all peers. A repeated call repeats the request.
-func (r *Replica) fetchRecord(epoch *registry.Epoch, key storage.Key) {
-	h := r.host
-	index := slices.IndexFunc(r.keyFetches, func(fetch keyFetch) bool { return fetch.key == key })
+func (f *keyFetcher) fetchRecord(epoch *registry.Epoch, key storage.Key) {
+	h := f.host
+	index := slices.IndexFunc(f.fetches, func(fetch keyFetch) bool { return fetch.key == key })
 	if index < 0 {
-		if len(r.keyFetches) == maxKeyFetchCount {
-			r.keyFetches = r.keyFetches[1:]
+		if len(f.fetches) == maxKeyFetchCount {
+			f.fetches = f.fetches[1:]
 		}
-		index, r.keyFetches = len(r.keyFetches), append(r.keyFetches, keyFetch{id: h.NewRecordRequestID(key, certificate.Digest{}), key: key, deadline: h.Now.Add(keyFetchTimeout)})
+		index, f.fetches = len(f.fetches), append(f.fetches, keyFetch{id: h.NewRecordRequestID(key, certificate.Digest{}), key: key, deadline: h.Now.Add(keyFetchTimeout)})
 	}
-	h.Broadcast(h.Group, bitset.Only(h.Slot), &wire.Read{Dependency: h.DependOn(epoch.Version), ID: r.keyFetches[index].id, Key: key})
+	h.Broadcast(h.Group, bitset.Only(h.Slot), &wire.Read{Dependency: h.DependOn(epoch.Version), ID: f.fetches[index].id, Key: key})
 }
 
 // joinFetchedRecord ignores a reply that answers no keyFetch.
-func (r *Replica) joinFetchedRecord(m *wire.ReadReply) {
-	index := slices.IndexFunc(r.keyFetches, func(fetch keyFetch) bool { return fetch.id == m.ID })
+func (f *keyFetcher) joinFetchedRecord(m *wire.ReadReply) {
+	index := slices.IndexFunc(f.fetches, func(fetch keyFetch) bool { return fetch.id == m.ID })
 	if index < 0 || len(m.Record.Marks) == 0 {
 		return
 	}
-	key, retained := r.keyFetches[index].key, wire.Clone(m)
-	r.LoadStoredLater(key, func(stored *record.Stored) {
-		if r.IsVoting() && !r.host.IsBacklogged() {
-			r.joinCopiedRecord(key, stored, &record.Stored{Record: retained.Record})
+	key, retained := f.fetches[index].key, wire.Clone(m)
+	f.records.LoadStoredLater(key, func(stored *record.Stored) {
+		if f.readiness.isVoting() && !f.host.IsBacklogged() {
+			f.joiner.joinCopiedRecord(key, stored, &record.Stored{Record: retained.Record})
 		}
 	})
 }
 
-func (r *Replica) expireKeyFetches() {
-	r.keyFetches = slices.DeleteFunc(r.keyFetches, func(fetch keyFetch) bool { return r.host.IsDue(fetch.deadline) })
+func (f *keyFetcher) expireKeyFetches() {
+	f.fetches = slices.DeleteFunc(f.fetches, func(fetch keyFetch) bool { return f.host.IsDue(fetch.deadline) })
 }

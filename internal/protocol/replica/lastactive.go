@@ -10,21 +10,24 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/recovery"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-// maxRetainedRecordCount bounds lastActiveState.signers. A mark whose dispute needs a further record remains listed.
+// maxRetainedRecordCount bounds lastActive.signers. A mark whose dispute needs a further record remains listed.
 const maxRetainedRecordCount = 1 << 17
 
-// maxSuccessorCount bounds lastActiveState.successors. After more starts, a recovery renews no dispute.
+// maxSuccessorCount bounds lastActive.successors. After more starts, a recovery renews no dispute.
 const maxSuccessorCount = 64
 
 const lastActiveVersion = 1
 
 var lastActiveKey = storage.Key{Space: host.SpaceReplica, Round: 8}
 
-// lastActiveState describes, during a recovery, the state in which the last active incarnation left this disk.
-type lastActiveState struct {
+// lastActive describes, during a recovery, the state in which the last active incarnation left this disk.
+type lastActive struct {
+	host     *host.Host
+	recovery *recovery.Recovery
 	// These describe the registry log.
 	size                     uint64
 	evidenceCount, edgeCount int
@@ -37,7 +40,7 @@ type lastActiveState struct {
 	undoLog    undoLog
 }
 
-// storedLastActive lets a later process continue an interrupted recovery with part of its lastActiveState.
+// storedLastActive lets a later process continue an interrupted recovery with part of its lastActive.
 type storedLastActive struct {
 	incarnation   quorum.Incarnation
 	checkpoint    registry.Checkpoint
@@ -53,91 +56,90 @@ func (s *storedLastActive) Code(c *codec.Coder) {
 	codec.Slice(c, &s.successors, (*quorum.Incarnation).Code)
 }
 
-func newLastActiveState(size uint64, evidenceCount int) lastActiveState {
-	return lastActiveState{
-		size: size, evidenceCount: evidenceCount,
+// reset forgets everything, and describes a registry log with size entries and evidenceCount proofs.
+func (a *lastActive) reset(size uint64, evidenceCount int) {
+	*a = lastActive{
+		host: a.host, recovery: a.recovery, size: size, evidenceCount: evidenceCount,
 		relations: make(map[uint32]*lineage.Relations), signers: make(map[storage.Key][]record.StatementSet),
 	}
 }
 
-// captureLastActive must run before a recovery changes the disk.
-func (r *Replica) captureLastActive() {
-	state := r.host.Registry
+// capture must run before a recovery changes the disk.
+func (a *lastActive) capture() {
+	state := a.host.Registry
 	state.Seals.StartTracking()
-	r.lastActive = newLastActiveState(state.Size(), len(state.Signers.ListEvidence()))
-	r.lastActive.edgeCount, r.lastActive.undoLog.logSize = state.Lineage().EdgeCount(), state.Size()
+	a.reset(state.Size(), len(state.Signers.ListEvidence()))
+	a.edgeCount, a.undoLog.logSize = state.Lineage().EdgeCount(), state.Size()
 }
 
-// saveLastActive adds successor. Every start calls it, so one that follows a salvage erases the stored value.
-func (r *Replica) saveLastActive(successor quorum.Incarnation) {
-	active := &r.lastActive
-	active.successors = append(active.successors[max(0, len(active.successors)-maxSuccessorCount+1):], successor)
-	r.host.PutUnreported(lastActiveKey, 0, &storedLastActive{
-		incarnation: r.recovery.GetProgress().Incarnation, checkpoint: r.host.Registry.CheckpointAt(active.size),
-		evidenceCount: active.evidenceCount, successors: active.successors,
+// saveSuccessor adds successor. Every start calls it, so one that follows a salvage erases the stored value.
+func (a *lastActive) saveSuccessor(successor quorum.Incarnation) {
+	a.successors = append(a.successors[max(0, len(a.successors)-maxSuccessorCount+1):], successor)
+	a.host.PutUnreported(lastActiveKey, 0, &storedLastActive{
+		incarnation: a.recovery.GetProgress().Incarnation, checkpoint: a.host.Registry.CheckpointAt(a.size),
+		evidenceCount: a.evidenceCount, successors: a.successors,
 	})
 }
 
-// loadLastActive runs if an earlier process began the recovery. It ignores a value that the last start has not
+// load runs if an earlier process began the recovery. It ignores a value that the last start has not
 // written, as after a start of an earlier release.
-func (r *Replica) loadLastActive() {
-	h, started := r.host, r.recovery.ListStarted()
+func (a *lastActive) load() {
+	h, started := a.host, a.recovery.ListStarted()
 	var stored storedLastActive
-	if !h.Load(lastActiveKey, &stored) || stored.incarnation != r.recovery.GetProgress().Incarnation ||
+	if !h.Load(lastActiveKey, &stored) || stored.incarnation != a.recovery.GetProgress().Incarnation ||
 		len(started) == 0 || !slices.Contains(stored.successors, started[len(started)-1]) {
 		return
 	}
 	if size := stored.checkpoint.Size; size > 0 && size <= h.Registry.Size() && h.Registry.CheckpointAt(size) == stored.checkpoint {
-		r.lastActive = newLastActiveState(size, stored.evidenceCount)
-		r.lastActive.successors = stored.successors
-		r.loadUndoLog()
+		a.reset(size, stored.evidenceCount)
+		a.successors = stored.successors
+		a.loadUndoLog()
 	}
 }
 
 // hasOnlyOwnSuccessors reports whether each incarnation that the disk has chosen since its last active one began with all of that one's facts.
-func (r *Replica) hasOnlyOwnSuccessors() bool {
-	return !slices.ContainsFunc(r.recovery.ListStarted(), func(started quorum.Incarnation) bool {
-		return !slices.Contains(r.lastActive.successors, started)
+func (a *lastActive) hasOnlyOwnSuccessors() bool {
+	return !slices.ContainsFunc(a.recovery.ListStarted(), func(started quorum.Incarnation) bool {
+		return !slices.Contains(a.successors, started)
 	})
 }
 
-func (r *Replica) releaseLastActive() {
-	r.host.Registry.Seals.StopTracking()
-	r.lastActive = lastActiveState{}
+func (a *lastActive) release() {
+	a.host.Registry.Seals.StopTracking()
+	a.reset(0, 0)
 }
 
-// retainLastActiveSigners must run before a copy is joined into stored, the record at key.
-func (r *Replica) retainLastActiveSigners(key storage.Key, stored *record.Record) {
-	active := &r.lastActive
-	if active.size == 0 || len(stored.Sets) == 0 || len(active.signers) == maxRetainedRecordCount || r.host.Store.MayHaveChanged(key, r.recovery.GetProgress().Position) {
+// retainSigners must run before a copy is joined into stored, the record at key.
+func (a *lastActive) retainSigners(key storage.Key, stored *record.Record) {
+	if a.size == 0 || len(stored.Sets) == 0 || len(a.signers) == maxRetainedRecordCount || a.host.Store.MayHaveChanged(key, a.recovery.GetProgress().Position) {
 		return
 	}
 	sets := slices.Clone(stored.Sets)
 	for index := range sets {
 		sets[index].Signatures = nil
 	}
-	active.signers[key], active.undoLog.unsaved = sets, append(active.undoLog.unsaved, earlierSigners{key, sets})
+	a.signers[key], a.undoLog.unsaved = sets, append(a.undoLog.unsaved, earlierSigners{key, sets})
 }
 
 // wasRefused is isRefused for the state in which the last active incarnation left this disk. The disk may lack that
 // incarnation's last writes, but those endorse nothing that it already refused. What a recovery copies gives no such proof.
-func (r *Replica) wasRefused(epoch *registry.Epoch, round uint64, sets []bitset.Set, conflicting bitset.Set) bool {
-	state, active := r.host.Registry, &r.lastActive
-	if isRefused := r.isRefused(epoch, round, sets, conflicting); !isRefused || epoch.Version <= active.size {
-		return isRefused
+func (a *lastActive) wasRefused(epoch *registry.Epoch, round uint64, sets []bitset.Set, conflicting bitset.Set) bool {
+	state := a.host.Registry
+	if isRefusedNow := isRefused(state, epoch, round, sets, conflicting); !isRefusedNow || epoch.Version <= a.size {
+		return isRefusedNow
 	}
 	// The epoch has changed since, so only the facts that are known to be older count.
 	if state.Seals.WasSealed(epoch, round) {
 		return true
 	}
-	relations := active.relations[epoch.ID]
+	relations := a.relations[epoch.ID]
 	if relations == nil {
-		relations = state.Signers.ResolveEdgePrefix(epoch, active.edgeCount)
-		active.relations[epoch.ID] = relations
+		relations = state.Signers.ResolveEdgePrefix(epoch, a.edgeCount)
+		a.relations[epoch.ID] = relations
 	}
-	conflicting |= state.Signers.SelectRevokedAt(epoch, active.size)
+	conflicting |= state.Signers.SelectRevokedAt(epoch, a.size)
 	for index := range epoch.Accused.All() {
-		if !slices.Contains(state.Signers.ListEvidence()[active.evidenceCount:], state.Signers.FindEvidence(epoch.Members[index].PublicKey)) {
+		if !slices.Contains(state.Signers.ListEvidence()[a.evidenceCount:], state.Signers.FindEvidence(epoch.Members[index].PublicKey)) {
 			conflicting |= bitset.Only(index)
 		}
 	}

@@ -28,33 +28,33 @@ func (s *skippedOrphans) Code(c *codec.Coder) {
 
 // hasUncheckedRecords reports whether m has an orphan whose epoch ID this node knows. The
 // fetch must then be repeated, until the peer has pulled that entry.
-func (r *Replica) hasUncheckedRecords(m *wire.FetchReply) bool {
-	state := r.host.Registry
+func (c *copier) hasUncheckedRecords(m *wire.FetchReply) bool {
+	state := c.host.Registry
 	return m.Checkpoint.Size < state.Size() && slices.ContainsFunc(m.Records, func(stored wire.StoredRecord) bool {
 		return stored.Key.Space < state.EpochCount() && state.FindRegistration(stored.Key.Space) >= m.Checkpoint.Size
 	})
 }
 
 // skipOrphan reports whether the peer's record at key is an orphan, and remembers that.
-func (r *Replica) skipOrphan(slot int, key storage.Key) bool {
-	if key.Space < r.host.Registry.EpochCount() {
+func (c *copier) skipOrphan(slot int, key storage.Key) bool {
+	if key.Space < c.host.Registry.EpochCount() {
 		return false
 	}
-	if count := &r.skippedOrphans[slot]; *count == 0 || key.Space+1 < *count {
+	if count := &c.skippedOrphans[slot]; *count == 0 || key.Space+1 < *count {
 		*count = key.Space + 1
-		r.host.PutUnreported(skippedOrphansKey, 0, &r.skippedOrphans)
+		c.host.PutUnreported(skippedOrphansKey, 0, &c.skippedOrphans)
 	}
 	return true
 }
 
 // rewindForOrphans resets each cursor that has passed an orphan whose epoch ID is now known.
-func (r *Replica) rewindForOrphans() {
-	for slot, count := range r.skippedOrphans[:r.host.Layout.Replicas] {
-		if count != 0 && count <= r.host.Registry.EpochCount() {
-			r.forgetCoverage()
-			r.sources[slot], r.cursors.copied[slot], r.skippedOrphans[slot] = source{}, wire.Cursor{}, 0
-			r.saveCursors()
-			r.host.PutUnreported(skippedOrphansKey, 0, &r.skippedOrphans)
+func (c *copier) rewindForOrphans() {
+	for slot, count := range c.skippedOrphans[:c.host.Layout.Replicas] {
+		if count != 0 && count <= c.host.Registry.EpochCount() {
+			c.forgetCoverage()
+			c.sources[slot], c.cursors.copied[slot], c.skippedOrphans[slot] = source{}, wire.Cursor{}, 0
+			c.cursors.saveCursors()
+			c.host.PutUnreported(skippedOrphansKey, 0, &c.skippedOrphans)
 		}
 	}
 }

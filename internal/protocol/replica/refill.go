@@ -8,6 +8,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/recovery"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
@@ -53,7 +54,9 @@ func (p *refillProgress) isImported() bool {
 //
 // A peer that covers the export skips the imported records when it copies this log. See journal/decisions/refill.md.
 type refill struct {
-	*Replica
+	host     *host.Host
+	recovery *recovery.Recovery
+	copier   *copier
 	refillProgress
 	limits RefillLimits
 	// request is the open ExportRequest, which is to the peer at slot.
@@ -67,24 +70,26 @@ type refill struct {
 }
 
 // loadRefill keeps a refill only if the store has lost nothing.
-func (r *Replica) loadRefill(logEnd storage.Position, limits RefillLimits) {
-	h, s := r.host, &r.refill
-	*s = refill{Replica: r, limits: limits}
+func (s *refill) loadRefill(logEnd storage.Position) {
+	h := s.host
 	if logEnd == 0 {
 		s.isOpen = true
 		h.Put(refillKey, 0, &s.refillProgress)
 	} else if h.Load(refillKey, &s.refillProgress); h.Store.GetOrigin() == storage.OriginSalvaged {
-		r.endRefill()
+		s.endRefill()
 	}
 }
 
 // endRefill leaves whatever remains to the ordinary copies.
-func (r *Replica) endRefill() {
-	if s := &r.refill; s.isOpen || s.export.ID != 0 {
-		*s = refill{Replica: r, limits: s.limits}
-		r.host.Put(refillKey, 0, &s.refillProgress)
+func (s *refill) endRefill() {
+	if s.isOpen || s.export.ID != 0 {
+		s.stopImporter()
+		*s = refill{host: s.host, recovery: s.recovery, copier: s.copier, limits: s.limits}
+		s.host.Put(refillKey, 0, &s.refillProgress)
 	}
 }
+
+func (s *refill) stopImporter() { s.importer, s.copier.records.writtenKeys = nil, nil }
 
 // finishRefill runs at the end of a recovery.
 func (s *refill) finishRefill() {
@@ -127,11 +132,11 @@ func (s *refill) handleExportReply(slot int, m *wire.ExportReply) {
 	s.host.Put(refillKey, 0, &s.refillProgress)
 }
 
-func (s *refill) isCovered() bool { return slices.Contains(s.listCovered(), s.export.ID) }
+func (s *refill) isCovered() bool { return slices.Contains(s.copier.listCovered(), s.export.ID) }
 
 // isWaitingForSource reports whether step 1 or 2 runs.
 func (s *refill) isWaitingForSource() bool {
-	return s.isOpen && s.export.ID != 0 && (!s.isImported() || !s.isCovered() && (s.sources[s.slot].isCopying || s.cursors.copied[s.slot] == wire.Cursor{}))
+	return s.isOpen && s.export.ID != 0 && (!s.isImported() || !s.isCovered() && (s.copier.sources[s.slot].isCopying || s.copier.cursors.copied[s.slot] == wire.Cursor{}))
 }
 
 // isPostponed reports whether the copy from the peer at slot waits for an earlier step.
@@ -144,20 +149,20 @@ func (s *refill) driveRefill() {
 	switch {
 	case !s.isOpen:
 	case s.request.message != nil && h.IsDue(s.request.sentAt.Add(copyTimeout)):
-		s.request, s.sources[s.slot].isCopying = copyRequest{}, false // The next attempt chooses again.
+		s.request, s.copier.sources[s.slot].isCopying = copyRequest{}, false // The next attempt chooses again.
 	case s.request.message != nil:
 		if h.IsDue(s.request.resendAt) {
-			s.sendCopyRequest(s.slot, &s.request)
+			s.copier.sendCopyRequest(s.slot, &s.request)
 		}
 	case !s.isWaitingForSource():
-	case s.lastReplyTime.IsZero() || !s.recovery.IsFencing() || s.isImported() && s.sources[s.slot].isCopying:
+	case s.lastReplyTime.IsZero() || !s.recovery.IsFencing() || s.isImported() && s.copier.sources[s.slot].isCopying:
 		s.lastReplyTime = h.Now
 	case h.IsDue(s.lastReplyTime.Add(s.getSourceTimeout())):
 		s.abandonRefill("the source does not answer")
 	case s.isImported():
 		if !s.hasStartedCopy {
 			s.hasStartedCopy = true
-			s.startCopy(s.slot, s.horizon, h.Now) // The attempt may not have fenced the source.
+			s.copier.startCopy(s.slot, s.horizon, h.Now) // The attempt may not have fenced the source.
 		}
 	case s.importer == nil:
 		s.importer = newImporter(s)
@@ -179,12 +184,5 @@ func (s *refill) skipRefilledPart(slot int, scan *wire.Scan) {
 		scan.From, scan.Horizon = s.export.End, s.horizon
 	case s.isCovered() && slot < len(s.export.Copied):
 		scan.From, scan.Reader = s.export.Copied[slot], uint8(s.slot)
-	}
-}
-
-// recordRefillWrite must precede each write of a record, other than the import's. It does not access the store's buffer.
-func (r *Replica) recordRefillWrite(key storage.Key) {
-	if running := r.refill.importer; running != nil {
-		running.ownKeys.addKey(key)
 	}
 }

@@ -6,9 +6,9 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
-	"github.com/wilhaven/qcmesh/internal/base/pacing"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/recovery"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
@@ -21,11 +21,15 @@ const (
 
 var repairKey = storage.Key{Space: host.SpaceReplica, Round: 3}
 
-// repairState has the records that a salvage has lost, if it has lost nothing else.
+// repairer has the records that a salvage has lost, if it has lost nothing else.
 //
 // The disk counts as stale until it has each of them again. A record with the lost one's fingerprint
 // has the same facts whichever peer sends it, so no peer's disk needs to be current for that.
-type repairState struct {
+type repairer struct {
+	host     *host.Host
+	recovery *recovery.Recovery
+	copier   *copier
+
 	lost     []storage.Summary
 	deadline time.Time
 	// isAbandoned means that this process has reset its cursors, so that its copies find the lost records.
@@ -34,31 +38,31 @@ type repairState struct {
 	end storage.Position
 }
 
-func (s *repairState) Code(c *codec.Coder) {
+func (r *repairer) Code(c *codec.Coder) {
 	codec.Version(c, repairVersion)
-	codec.Slice(c, &s.lost, func(lost *storage.Summary, c *codec.Coder) {
+	codec.Slice(c, &r.lost, func(lost *storage.Summary, c *codec.Coder) {
 		codec.Uint(c, &lost.Key.Space)
 		codec.Uint(c, &lost.Key.Round)
 		codec.Uint64(c, &lost.Fingerprint)
 	})
 }
 
-// loadRepair returns the end that the log had before any salvage, and whether r.repair has all that the store has lost.
-func (r *Replica) loadRepair() (end storage.Position, isComplete bool) {
-	h, s := r.host, &r.repair
-	h.Load(repairKey, s)
+// loadRepair returns the end that the log had before any salvage, and whether r.lost has all that the store has lost.
+func (r *repairer) loadRepair() (end storage.Position, isComplete bool) {
+	h := r.host
+	h.Load(repairKey, r)
 	damage := h.Store.GetDamage()
-	if host.MayLackMetadata(damage) || len(s.lost)+len(damage.Lost) > storage.MaxLostRecordCount {
+	if host.MayLackMetadata(damage) || len(r.lost)+len(damage.Lost) > storage.MaxLostRecordCount {
 		return h.GetDurableEnd(), h.Store.GetOrigin() == storage.OriginFormatted
 	}
-	s.lost = append(s.lost, damage.Lost...)
-	h.Put(repairKey, 0, s)
+	r.lost = append(r.lost, damage.Lost...)
+	h.Put(repairKey, 0, r)
 	return damage.End, true
 }
 
-func (r *Replica) requestRepair() {
+func (r *repairer) requestRepair() {
 	h, request := r.host, new(wire.Repair)
-	for _, lost := range r.repair.lost {
+	for _, lost := range r.lost {
 		request.Keys = append(request.Keys, lost.Key)
 	}
 	if len(request.Keys) > 0 {
@@ -66,46 +70,25 @@ func (r *Replica) requestRepair() {
 	}
 }
 
-func (r *Replica) handleRepair(from host.Peer, slot int, m *wire.Repair) {
-	if len(m.Keys) > storage.MaxLostRecordCount {
-		return
-	}
-	// An orphan may be of another epoch.
-	keys := slices.DeleteFunc(slices.Clone(m.Keys), func(key storage.Key) bool { return key.Space >= r.host.Registry.EpochCount() })
-	reply := new(wire.RepairReply)
-	r.serveCopy(host.WorkCopy, from, &r.servedFetchCounts[slot], 1, reply, &reply.CopyHeader, func(*pacing.Pacer) error {
-		for _, key := range keys {
-			value, err := r.host.Store.GetCopy(key)
-			if err != nil {
-				return err
-			}
-			if value != nil {
-				reply.Records = append(reply.Records, wire.StoredRecord{Key: key, Value: value})
-			}
-		}
-		return nil
-	})
-}
-
-func (r *Replica) handleRepairReply(m *wire.RepairReply) {
-	h, s := r.host, &r.repair
-	lostCount := len(s.lost)
+func (r *repairer) handleRepairReply(m *wire.RepairReply) {
+	h := r.host
+	lostCount := len(r.lost)
 	if lostCount == 0 || r.recovery.IsFencing() {
 		return
 	}
-	s.lost = slices.DeleteFunc(s.lost, func(lost storage.Summary) bool { return r.repairRecord(lost, m.Records) })
-	if len(s.lost) == lostCount {
+	r.lost = slices.DeleteFunc(r.lost, func(lost storage.Summary) bool { return r.repairRecord(lost, m.Records) })
+	if len(r.lost) == lostCount {
 		return
 	}
-	h.Put(repairKey, 0, s)
-	if s.end = h.Store.GetEnd(); len(s.lost) == 0 {
+	h.Put(repairKey, 0, r)
+	if r.end = h.Store.GetEnd(); len(r.lost) == 0 {
 		h.Logger.Info("repaired the damaged records with identical ones from peers")
 		r.recovery.RepeatAttempt()
 	}
 }
 
 // repairRecord reports whether lost is pruned, or is among received and has been joined.
-func (r *Replica) repairRecord(lost storage.Summary, received []wire.StoredRecord) bool {
+func (r *repairer) repairRecord(lost storage.Summary, received []wire.StoredRecord) bool {
 	h := r.host
 	if lost.Key.Space >= h.Registry.EpochCount() {
 		return false
@@ -118,40 +101,40 @@ func (r *Replica) repairRecord(lost storage.Summary, received []wire.StoredRecor
 		return false
 	}
 	var copied record.Stored
-	if h.Decode(lost.Key, received[index].Value, &copied); h.Err() != nil || copied.ComputeFingerprint(&r.fingerprintKey) != lost.Fingerprint {
+	if h.Decode(lost.Key, received[index].Value, &copied); h.Err() != nil || copied.ComputeFingerprint(&r.copier.records.fingerprintKey) != lost.Fingerprint {
 		return false
 	}
-	r.joinCopiedRecord(lost.Key, r.loadStored(lost.Key), &copied)
+	r.copier.joiner.joinCopiedRecord(lost.Key, r.copier.records.loadStored(lost.Key), &copied)
 	if len(copied.Record.VoidMarks) == 0 {
 		return true
 	}
 	// A fingerprint omits void marks. The lost record may have had them in place of marks that this
 	// node's cursors have passed in other logs, so it takes them as marks, and proves them void again.
-	stored := r.auditor.Authenticate(lost.Key, r.loadStored(lost.Key))
-	r.saveRecord(h.FindEpoch(lost.Key), lost.Key, stored, stored.JoinVoidMarks(&copied.Record))
+	stored := r.copier.records.loadRecord(lost.Key)
+	r.copier.records.saveRecord(h.FindEpoch(lost.Key), lost.Key, stored, stored.JoinVoidMarks(&copied.Record))
 	return true
 }
 
 // endRepairWait reports whether a recovery that has its peer set may begin to copy.
-func (r *Replica) endRepairWait() bool {
-	h, s := r.host, &r.repair
-	if len(s.lost) == 0 || s.isAbandoned {
+func (r *repairer) endRepairWait() bool {
+	h := r.host
+	if len(r.lost) == 0 || r.isAbandoned {
 		return true
 	}
-	if s.deadline.IsZero() {
-		s.deadline = h.Now.Add(repairTimeout)
+	if r.deadline.IsZero() {
+		r.deadline = h.Now.Add(repairTimeout)
 	}
-	if s.isAbandoned = h.IsDue(s.deadline); s.isAbandoned {
-		r.forgetCoverage()
-		clear(r.cursors.copied[:])
+	if r.isAbandoned = h.IsDue(r.deadline); r.isAbandoned {
+		r.copier.forgetCoverage()
+		clear(r.copier.cursors.copied[:])
 	}
-	return s.isAbandoned
+	return r.isAbandoned
 }
 
 // finishRepair runs when a recovery has copied whatever was lost.
-func (r *Replica) finishRepair() {
-	if len(r.repair.lost) > 0 {
-		r.repair = repairState{end: r.host.Store.GetEnd()}
-		r.host.Put(repairKey, 0, &r.repair)
+func (r *repairer) finishRepair() {
+	if len(r.lost) > 0 {
+		r.lost, r.deadline, r.isAbandoned, r.end = nil, time.Time{}, false, r.host.Store.GetEnd()
+		r.host.Put(repairKey, 0, r)
 	}
 }

@@ -26,25 +26,25 @@ type roundScan struct {
 func (s *roundScan) getFirstSpace() uint32 { return host.FirstMetadataSpace - s.listedCount }
 
 // driveRoundScans sends the requests that are due, and makes final the spaces that enough peers have listed.
-func (r *Replica) driveRoundScans() {
-	h, e := r.host, r.earlyKeys
-	if !r.IsVotingEarly() || e.firstSpace == 0 {
+func (g *KeyGate) driveRoundScans() {
+	h, e := g.host, g.earlyKeys
+	if !g.readiness.isVotingEarly() || e.firstSpace == 0 {
 		return
 	}
-	for slot := range r.recovery.GetUncopied().All() {
+	for slot := range g.recovery.GetUncopied().All() {
 		s := &e.scans[slot]
 		first := s.getFirstSpace()
-		if first < e.firstSpace && r.recovery.CanVoteAfterReading(e.selectListing(first)) {
+		if first < e.firstSpace && g.recovery.CanVoteAfterReading(e.selectListing(first)) {
 			e.firstSpace = first
 		}
 		if s.request == nil && first > 0 {
 			// A restore skips millions of epoch IDs, so the width doubles until a page is full.
 			top := min(first, h.Registry.EpochCount())
 			s.width = min(max(2*s.width, minRoundPageLength), host.FirstMetadataSpace/2)
-			s.request, s.resendAt = &wire.RoundScan{ID: h.NewRequestID(), Boot: r.fenceEnds[slot].Boot, First: top - min(top, s.width), Last: first - 1}, h.Now
+			s.request, s.resendAt = &wire.RoundScan{ID: h.NewRequestID(), Boot: g.fencedBoots[slot], First: top - min(top, s.width), Last: first - 1}, h.Now
 		}
 		if s.request != nil && h.IsDue(s.resendAt) {
-			s.resendAt = h.Now.Add(r.sources[slot].window.getResendInterval())
+			s.resendAt = h.Now.Add(g.copier.sources[slot].window.getResendInterval())
 			h.Send(h.GetOwner(h.Group, slot), s.request)
 		}
 	}
@@ -61,9 +61,9 @@ func (e *earlyKeys) selectListing(first uint32) (listing quorum.Slots) {
 }
 
 // handleRoundScan finds the page's spaces off the event loop, their epochs on it, and then their bounds off it again.
-func (r *Replica) handleRoundScan(from host.Peer, slot int, m *wire.RoundScan) {
-	h, openCount := r.host, &r.servedRoundScanCounts[slot]
-	if m.Boot != r.boot || m.Last >= host.FirstMetadataSpace || *openCount > 0 {
+func (s *copyServer) handleRoundScan(from host.Peer, slot int, m *wire.RoundScan) {
+	h, openCount := s.host, &s.servedRoundScanCounts[slot]
+	if m.Boot != s.cursors.boot || m.Last >= host.FirstMetadataSpace || *openCount > 0 {
 		return
 	}
 	*openCount++
@@ -84,9 +84,9 @@ func (r *Replica) handleRoundScan(from host.Peer, slot int, m *wire.RoundScan) {
 				epochs[index] = epoch
 			}
 		}
-		r.serveCopy(host.WorkDisk, from, openCount, 1, reply, &reply.CopyHeader, func(job *pacing.Pacer) error {
+		s.serveCopy(host.WorkDisk, from, openCount, 1, reply, &reply.CopyHeader, func(job *pacing.Pacer) error {
 			for index := 0; index < len(spaces) && err == nil; index++ {
-				err = r.listAuthenticRounds(reply, spaces[index].Space, epochs[index], job)
+				err = s.listAuthenticRounds(reply, spaces[index].Space, epochs[index], job)
 			}
 			return err
 		})
@@ -94,13 +94,13 @@ func (r *Replica) handleRoundScan(from host.Peer, slot int, m *wire.RoundScan) {
 }
 
 // listAuthenticRounds adds the bounds of space to reply. It runs off the event loop. Without an epoch, every value counts as a record.
-func (r *Replica) listAuthenticRounds(reply *wire.RoundScanReply, space uint32, epoch *registry.Epoch, job *pacing.Pacer) error {
-	store := r.host.Store
+func (s *copyServer) listAuthenticRounds(reply *wire.RoundScanReply, space uint32, epoch *registry.Epoch, job *pacing.Pacer) error {
+	store := s.host.Store
 	visitRounds := func(visit func(uint64, bool) bool) error { return store.VisitRoundsDescending(space, visit) }
 	bounds, err := findRoundBounds(visitRounds, func(round uint64) (bool, error) {
 		job.PauseIfDue()
 		value, err := store.GetCopy(storage.Key{Space: space, Round: round})
-		return epoch == nil || !r.auditor.IsForgery(epoch, round, value), err
+		return epoch == nil || !s.records.auditor.IsForgery(epoch, round, value), err
 	})
 	if bounds.hasRounds {
 		reply.Highest = append(reply.Highest, storage.Key{Space: space, Round: bounds.highest})
@@ -111,8 +111,8 @@ func (r *Replica) listAuthenticRounds(reply *wire.RoundScanReply, space uint32, 
 	return err
 }
 
-func (r *Replica) handleRoundScanReply(slot int, m *wire.RoundScanReply) {
-	e := r.earlyKeys
+func (g *KeyGate) handleRoundScanReply(slot int, m *wire.RoundScanReply) {
+	e := g.earlyKeys
 	if e == nil || e.scans[slot].request == nil || m.ID != e.scans[slot].request.ID {
 		return
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/statements"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
@@ -35,20 +36,24 @@ func (s *statementCopy) resizePage(latency time.Duration) {
 	s.request.Limit = min(max(length, minStatementPageLength), uint32(statementsPerRecord*s.window.getFetchCount()))
 }
 
-// GetStatements returns this owner's statements without a record.
-func (r *Replica) GetStatements() *statements.List { return r.statements }
+// statementCopier has a recovery's statementCopy from each peer.
+type statementCopier struct {
+	host       *host.Host
+	statements *statements.List
+	copies     [topology.MaxReplicas]statementCopy
+}
 
 // startStatementCopy starts the copy from the peer at slot, whose start that answered the fence is boot.
-func (r *Replica) startStatementCopy(slot int, boot wire.BootID) {
-	request := wire.StatementScan{Boot: boot, Cursor: statements.GetFirstCursor(slot, r.host.Layout.Replicas), Limit: minStatementPageLength}
-	r.statementCopies[slot] = statementCopy{request: request, minLatency: copyTimeout, isRunning: true}
+func (c *statementCopier) startStatementCopy(slot int, boot wire.BootID) {
+	request := wire.StatementScan{Boot: boot, Cursor: statements.GetFirstCursor(slot, c.host.Layout.Replicas), Limit: minStatementPageLength}
+	c.copies[slot] = statementCopy{request: request, minLatency: copyTimeout, isRunning: true}
 }
 
 // driveStatementCopies sends the requests that are due, and abandons a peer that has stopped or restarted.
-func (r *Replica) driveStatementCopies() {
-	h := r.host
+func (c *statementCopier) driveStatementCopies() {
+	h := c.host
 	for slot := range h.Layout.Replicas {
-		s := &r.statementCopies[slot]
+		s := &c.copies[slot]
 		if s.isRunning && s.sentAt.IsZero() && !h.IsBacklogged() {
 			s.sentAt, s.resendAt = h.Now, h.Now
 			s.request.ID = h.NewRequestID()
@@ -58,28 +63,19 @@ func (r *Replica) driveStatementCopies() {
 		case h.IsDue(s.sentAt.Add(copyTimeout)):
 			s.isRunning = false
 		case h.IsDue(s.resendAt):
-			s.resendAt, s.request.Fingerprints = h.Now.Add(s.window.getResendInterval()), r.statements.ListFingerprints()
+			s.resendAt, s.request.Fingerprints = h.Now.Add(s.window.getResendInterval()), c.statements.ListFingerprints()
 			h.Send(h.GetOwner(h.Group, slot), &s.request)
 		}
 	}
 }
 
-func (r *Replica) handleStatementScan(from host.Peer, m *wire.StatementScan) {
-	if m.Boot != r.boot {
+func (c *statementCopier) handleStatementScanReply(slot int, m *wire.StatementScanReply) {
+	s := &c.copies[slot]
+	if c.host.Active || !s.isRunning || s.sentAt.IsZero() || m.ID != s.request.ID {
 		return
 	}
-	reply := &wire.StatementScanReply{Statements: wire.Statements{Dependency: r.host.DependOn(r.host.Registry.Size()), ID: m.ID}}
-	reply.Certificates, reply.Next = r.statements.ReadPage(m)
-	r.host.Send(from, reply)
-}
-
-func (r *Replica) handleStatementScanReply(slot int, m *wire.StatementScanReply) {
-	s := &r.statementCopies[slot]
-	if r.host.Active || !s.isRunning || s.sentAt.IsZero() || m.ID != s.request.ID {
-		return
-	}
-	r.statements.JoinCopied(m.Certificates...)
-	s.resizePage(r.host.Now.Sub(s.sentAt))
+	c.statements.JoinCopied(m.Certificates...)
+	s.resizePage(c.host.Now.Sub(s.sentAt))
 	s.request.Cursor, s.sentAt = m.Next, time.Time{}
 	s.isRunning, s.isComplete = m.Next.BucketCount > 0, m.Next.BucketCount == 0
 }

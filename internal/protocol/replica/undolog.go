@@ -9,7 +9,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-// undoLog stores the parts of lastActiveState that a recovery overwrites, so that the process which continues
+// undoLog stores the parts of lastActive that a recovery overwrites, so that the process which continues
 // an interrupted recovery can dispute the same marks. Losing an entry leaves a mark listed, which is safe.
 type undoLog struct {
 	entryCount uint64
@@ -25,7 +25,7 @@ func getUndoEntryKey(index uint64) storage.Key {
 	return storage.Key{Space: host.SpaceReplica, Round: 2<<32 + index}
 }
 
-// earlierSigners is an element of lastActiveState.signers.
+// earlierSigners is an element of lastActive.signers.
 type earlierSigners struct {
 	key  storage.Key
 	sets []record.StatementSet
@@ -58,8 +58,8 @@ func (e *undoEntry) Code(c *codec.Coder) {
 }
 
 // saveUndoLog appends what a batch of events has overwritten, in the same commit.
-func (r *Replica) saveUndoLog() {
-	h, active, undo := r.host, &r.lastActive, &r.lastActive.undoLog
+func (a *lastActive) saveUndoLog() {
+	h, undo := a.host, &a.undoLog
 	isLogChanged := undo.logSize != 0 && undo.logSize != h.Registry.Size()
 	if !isLogChanged && len(undo.unsaved) == 0 {
 		return
@@ -70,27 +70,27 @@ func (r *Replica) saveUndoLog() {
 			undo.logSize = h.Registry.Size()
 		}
 		h.PutUnreported(getUndoEntryKey(undo.entryCount), 0, &undoEntry{
-			incarnation: r.recovery.GetProgress().Incarnation, edgeCount: active.edgeCount, logSize: undo.logSize, seals: seals[:count], signers: undo.unsaved,
+			incarnation: a.recovery.GetProgress().Incarnation, edgeCount: a.edgeCount, logSize: undo.logSize, seals: seals[:count], signers: undo.unsaved,
 		})
 		seals, undo.unsaved = seals[count:], nil
 	}
 }
 
-// loadUndoLog completes a lastActiveState that has only its size and evidenceCount.
-func (r *Replica) loadUndoLog() {
-	h, active, undo := r.host, &r.lastActive, &r.lastActive.undoLog
-	if active.size == h.Registry.Size() {
-		active.edgeCount = h.Registry.Lineage().EdgeCount()
+// loadUndoLog completes a lastActive that has only its size and evidenceCount.
+func (a *lastActive) loadUndoLog() {
+	h, undo := a.host, &a.undoLog
+	if a.size == h.Registry.Size() {
+		a.edgeCount = h.Registry.Lineage().EdgeCount()
 	}
 	var seals []registry.EarlierSeal
-	for undo.logSize = active.size; ; undo.entryCount++ {
+	for undo.logSize = a.size; ; undo.entryCount++ {
 		var entry undoEntry
-		if !h.Load(getUndoEntryKey(undo.entryCount), &entry) || entry.incarnation != r.recovery.GetProgress().Incarnation {
+		if !h.Load(getUndoEntryKey(undo.entryCount), &entry) || entry.incarnation != a.recovery.GetProgress().Incarnation {
 			break
 		}
-		active.edgeCount, undo.logSize, seals = entry.edgeCount, entry.logSize, append(seals, entry.seals...)
+		a.edgeCount, undo.logSize, seals = entry.edgeCount, entry.logSize, append(seals, entry.seals...)
 		for _, earlier := range entry.signers {
-			active.signers[earlier.key] = earlier.sets
+			a.signers[earlier.key] = earlier.sets
 		}
 	}
 	if undo.logSize == h.Registry.Size() {

@@ -103,7 +103,7 @@ func (k *checker) wouldOmitMark(n *node, key certificate.Key, digest certificate
 	if p := n.findEarlyVoter(); p != nil && p.verifier.Recovery.GetIncarnation() == n.earlyIncarnation {
 		storageKey := storage.Key{Space: k.findEpoch(key).ID, Round: key.Round}
 		// Its replies wait for the copied record's commit.
-		return p.verifier.FindEpoch(storageKey) != nil && p.verifier.Replica.IsServingKey(storageKey) &&
+		return p.verifier.FindEpoch(storageKey) != nil && p.verifier.Replica.Keys.IsServingKey(storageKey) &&
 			!hasMark(k.loadDurableRecord(&disk{image: p.store.image}, key), digest)
 	}
 	// An early voter's fences supersede the voter on another disk.

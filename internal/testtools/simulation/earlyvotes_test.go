@@ -60,7 +60,7 @@ func (s *scenario) requireNoVoteWithoutX(n *node) {
 	s.submitTo(certificateY, n)
 	p := n.getProcess()
 	epoch := p.verifier.Registry.FindEpoch(scenarioKey.Committee, scenarioKey.Epoch)
-	if !epoch.IsPruned(scenarioKey.Round) && p.verifier.Replica.IsServingKey(storage.Key{Space: epoch.ID, Round: scenarioKey.Round}) &&
+	if !epoch.IsPruned(scenarioKey.Round) && p.verifier.Replica.Keys.IsServingKey(storage.Key{Space: epoch.ID, Round: scenarioKey.Round}) &&
 		!hasMark(s.checker.loadDurableRecord(p.disk, scenarioKey), certificateX.digest) {
 		reportViolation("P5", "%s votes on %s without the mark of its accepted digest", p, scenarioKey)
 	}

@@ -53,7 +53,7 @@ func (s markSet) checkWrite(p *process, storageKey storage.Key, value []byte) {
 			continue
 		}
 		s[markID{key, mark.Digest}] = true
-		if !p.verifier.Replica.IsServingKey(storageKey) {
+		if !p.verifier.Replica.Keys.IsServingKey(storageKey) {
 			reportViolation("P5", "%s endorsed digest %x for %s before it recovered that key", p, mark.Digest[:2], key)
 		}
 		eligible := mark.Members &^ written.GetConflicting() &^ epoch.Accused &^ epoch.Revoked

@@ -63,7 +63,7 @@ func TestUnverifiedAcceptanceBelowAForgeryGetsNoEarlyVote(t *testing.T) {
 		s.storeUnverifiedAt(forgeSubmission(buildXAt(acceptedRound+1)), s.nodes...)
 		s.refillAndLoseSources(s.nodes[0])
 		key := storage.Key{Space: s.checker.findEpoch(scenarioKey).ID, Round: acceptedRound}
-		if p := s.nodes[0].getProcess(); p.verifier.Replica.IsServingKey(key) {
+		if p := s.nodes[0].getProcess(); p.verifier.Replica.Keys.IsServingKey(key) {
 			reportViolation("P5", "%s votes on round %d without the mark of its accepted digest", p, acceptedRound)
 		}
 		s.requireReason(s.submitTo(buildXAt(acceptedRound), s.nodes...), certificate.ReasonNoMajority)

@@ -64,7 +64,7 @@ func (a *Acceptor) AdoptHighestPromise(other *wire.AcceptorState) {
 		{"protocol/replica/merge.go", "r.host.SendWhenDurable(to, ", "r.host.Send(to, "},
 	}},
 	{"a merge into a record that changed while it was read", []edit{
-		{"protocol/replica/loader.go", "h.Store.MayHaveChanged(loaded.key, end)", "h.Store.MayHaveChanged(loaded.key, end) && false"},
+		{"protocol/replica/recordstore.go", "h.Store.MayHaveChanged(loaded.key, end)", "h.Store.MayHaveChanged(loaded.key, end) && false"},
 	}},
 	{"a reply that also answers another request's merge", []edit{
 		{"protocol/coordinator/merge.go", "	for _, id := range m.FurtherIDs {", `
@@ -84,10 +84,10 @@ func (a *Acceptor) AdoptHighestPromise(other *wire.AcceptorState) {
 	}},
 	{"cursors that survive a peer's rollback", []edit{
 		{"protocol/replica/cursors.go", "min(cursor.Position, boots[index+1].start.Position)", "cursor.Position"},
-		{"protocol/replica/source.go", "r.resolveCursor(served)", "r.resolveCursor(m.From)"},
+		{"protocol/replica/server.go", "s.cursors.resolveCursor(served)", "s.cursors.resolveCursor(m.From)"},
 	}},
 	{"cursors that survive corruption", []edit{
-		{"protocol/replica/replica.go", "r.cursors = cursorState{}", "r.cursors.boots = nil"},
+		{"protocol/replica/replica.go", "r.cursors = cursorState{host: h}", "r.cursors.boots = nil"},
 	}},
 	{"a copy that ignores relocated records", []edit{
 		{"protocol/replica/copier.go", "max(s.target.Position, header.RelocationEnd)", "s.target.Position + 0"},

@@ -21,17 +21,17 @@ func init() {
 			{"protocol/registrylog/salvage.go", "e.host.Put(orphansKey, 0, s)", ""},
 		}},
 		mutant{"abandoned: orphans copied to peers", []edit{
-			{"protocol/replica/copier.go", "if r.host.Err() == nil && !r.skipOrphan(slot, stored.Key)",
-				"if r.host.FindEpoch(stored.Key) == nil { r.host.Put(stored.Key, copied.ComputeFingerprint(&r.fingerprintKey), &copied) } else"},
+			{"protocol/replica/copier.go", "if c.host.Err() == nil && !c.skipOrphan(slot, stored.Key)",
+				"if c.host.FindEpoch(stored.Key) == nil { c.host.Put(stored.Key, copied.ComputeFingerprint(&c.records.fingerprintKey), &copied) } else"},
 		}},
 		mutant{"abandoned: orphans copied to a peer with a longer log", []edit{
-			{"protocol/replica/copier.go", " || r.hasUncheckedRecords(m)", ""},
+			{"protocol/replica/copier.go", " || c.hasUncheckedRecords(m)", ""},
 		}},
 		mutant{"abandoned: cursors that stay beyond skipped orphans", []edit{
-			{"protocol/replica/copier.go", "r.rewindForOrphans()", ""},
+			{"protocol/replica/copier.go", "c.rewindForOrphans()", ""},
 		}},
 		mutant{"abandoned: a restart forgets skipped orphans", []edit{
-			{"protocol/replica/replica.go", "h.Load(skippedOrphansKey, &r.skippedOrphans)", ""},
+			{"protocol/replica/replica.go", "h.Load(skippedOrphansKey, &r.copier.skippedOrphans)", ""},
 		}},
 		mutant{"abandoned: proofs behind damage are dropped", []edit{
 			{"protocol/registrylog/salvage.go", "e.proofs.AdoptProofs(s.proofs)", ""},

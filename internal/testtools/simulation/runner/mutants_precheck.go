@@ -30,13 +30,13 @@ func init() {
 			{"protocol/replica/merge.go", "r.auditor.Authenticate(m.Key, stored, m.Statements)", "&stored.Record"},
 		}},
 		mutant{"precheck: a read of an unauthenticated record", []edit{
-			{"protocol/replica/loader.go", "done(r.auditor.Authenticate(key, stored))", "done(&stored.Record)"},
+			{"protocol/replica/recordstore.go", "done(s.auditor.Authenticate(key, stored))", "done(&stored.Record)"},
 		}},
 		mutant{"precheck: copies joined without authentication", []edit{
-			{"protocol/replica/merge.go", "r.authenticateBoth(key, own, copied)", ""},
+			{"protocol/replica/joiner.go", "j.records.authenticateBoth(key, own, copied)", ""},
 		}},
 		mutant{"precheck: unverified signers as grounds for a dispute", []edit{
-			{"protocol/replica/unverified.go", "own.Record.Join(&copied.Record)", "r.joinAndSaveDisputes(epoch, key, &own.Record, &copied.Record)"},
+			{"protocol/replica/joiner.go", "own.Record.Join(&copied.Record)", "j.disputes.joinAndSaveDisputes(epoch, key, &own.Record, &copied.Record)"},
 		}},
 		mutant{"precheck: a check for another mesh", []edit{
 			{"protocol/voter/voter.go", "m.PrecheckedMesh == v.host.Genesis.Anchor.Mesh", `m.PrecheckedMesh != ""`},
@@ -61,7 +61,7 @@ func init() {
 			{"protocol/precheck/precheck.go", "clear(a.datedEpochs)", ""},
 		}},
 		mutant{"precheck: a verified copy that replaces no unverified record", []edit{
-			{"protocol/replica/merge.go", "isChanged || wasUnverified && ", "isChanged || false && wasUnverified && "},
+			{"protocol/replica/joiner.go", "isChanged || wasUnverified && ", "isChanged || false && wasUnverified && "},
 		}},
 	)
 	progressMutants = append(progressMutants,

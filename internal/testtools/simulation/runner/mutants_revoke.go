@@ -12,7 +12,7 @@ func init() {
 		mutant{"revoked signer: descendants still count", []edit{{revoke, "graph.ListDescendants(roots)", "roots[:0]"}}},
 		mutant{"revoked signer: a later child still counts", []edit{{revoke, "; inherited.IsLogged() {", "; false {"}}},
 		mutant{"revoked signer: a recovery disputes a mark on a later revocation", []edit{
-			{"protocol/replica/lastactive.go", "state.Signers.SelectRevokedAt(epoch, active.size)", "epoch.Revoked"},
+			{"protocol/replica/lastactive.go", "state.Signers.SelectRevokedAt(epoch, a.size)", "epoch.Revoked"},
 		}},
 	)
 }

@@ -32,12 +32,12 @@ func init() {
 			{"protocol/registrylog/source.go", "Size() > intactSize", "Size() >= max(intactSize, 1)"},
 		}},
 		mutant{"restore: an abandoned order on a stale disk", []edit{{"protocol/recovery/recovery.go", "s.RestoreID = 0", ""}}},
-		mutant{"snapshot: a fetch that returns metadata", []edit{{"protocol/replica/source.go", "if key.Space < host.FirstMetadataSpace {", "if true {"}}},
+		mutant{"snapshot: a fetch that returns metadata", []edit{{"protocol/replica/server.go", "if key.Space < host.FirstMetadataSpace {", "if true {"}}},
 		mutant{"snapshot: cursors into reused positions", []edit{
 			{disruption, "r.records.ForgetBoots(0)", ""},
-			{"protocol/replica/source.go", "r.resolveCursor(served)", "r.resolveCursor(m.From)"},
+			{"protocol/replica/server.go", "s.cursors.resolveCursor(served)", "s.cursors.resolveCursor(m.From)"},
 		}},
-		mutant{"snapshot: a cursor that the process has not served is no signal", []edit{{"protocol/replica/source.go", "served != m.From && served.Boot == r.boot {", "served.Boot == r.boot {\nserved = m.From\n} else if false {"}}},
-		mutant{"snapshot: a restart hides cursors into reused positions", []edit{{"protocol/replica/source.go", "r.resolveCursor(served)", "r.resolveCursor(m.From)"}}},
+		mutant{"snapshot: a cursor that the process has not served is no signal", []edit{{"protocol/replica/server.go", "served != m.From && served.Boot == s.cursors.boot {", "served.Boot == s.cursors.boot {\nserved = m.From\n} else if false {"}}},
+		mutant{"snapshot: a restart hides cursors into reused positions", []edit{{"protocol/replica/server.go", "s.cursors.resolveCursor(served)", "s.cursors.resolveCursor(m.From)"}}},
 	)
 }

@@ -2,7 +2,7 @@ package main
 
 func init() {
 	progressMutants = append(progressMutants,
-		mutant{"snapshot: a scan beyond the log's end is ignored", []edit{{"protocol/replica/source.go", "m.To.Boot == r.boot && m.To.Position > end", "false"}}},
+		mutant{"snapshot: a scan beyond the log's end is ignored", []edit{{"protocol/replica/server.go", "m.To.Boot == s.cursors.boot && m.To.Position > end", "false"}}},
 	)
 	mutants = append(mutants,
 		mutant{"registry snapshot: used after a salvage", []edit{

@@ -12,10 +12,10 @@ func init() {
 			{"model/record/mark.go", "coversSets(r.ListSignerSets(&r.VoidMarks[index]), sets)", "true"},
 		}},
 		mutant{"void: a dispute on grounds that a recovery has copied", []edit{
-			{"protocol/replica/lastactive.go", "epoch.Version <= active.size", "true"},
+			{"protocol/replica/lastactive.go", "epoch.Version <= a.size", "true"},
 		}},
 		mutant{"void: a dispute on evidence that a recovery has copied", []edit{
-			{"protocol/replica/lastactive.go", "[active.evidenceCount:]", "[:0]"},
+			{"protocol/replica/lastactive.go", "[a.evidenceCount:]", "[:0]"},
 		}},
 		mutant{"void: a dispute on a seal that a recovery has copied", []edit{
 			{"protocol/replica/lastactive.go", "state.Seals.WasSealed(epoch, round)", "epoch.IsSealed(round)"},
@@ -24,10 +24,10 @@ func init() {
 			{"model/lineage/edgeprefix.go", "int(next) <= edgeCount", "true"},
 		}},
 		mutant{"void: a dispute of an abandoned disk", []edit{
-			{"protocol/replica/dispute.go", "!r.recovery.IsKnownStale() && r.hasOnlyOwnSuccessors()", "true"},
+			{"protocol/replica/dispute.go", "!p.recovery.IsKnownStale() && p.lastActive.hasOnlyOwnSuccessors()", "true"},
 		}},
 		mutant{"void: a dispute on the facts of an interrupted recovery", []edit{
-			{"protocol/replica/lastactive.go", "newLastActiveState(size, stored.evidenceCount)", "newLastActiveState(h.Registry.Size(), stored.evidenceCount)"},
+			{"protocol/replica/lastactive.go", "a.reset(size, stored.evidenceCount)", "a.reset(h.Registry.Size(), stored.evidenceCount)"},
 		}},
 		mutant{"void: a dispute after a salvage during a recovery", []edit{
 			{"protocol/replica/replica.go", "case h.Store.GetOrigin() != storage.OriginFormatted:", "case h.Store.GetOrigin() != storage.OriginFormatted && disk.WasActive:"},

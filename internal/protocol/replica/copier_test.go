@@ -12,11 +12,11 @@ import (
 func TestCopyIsBehindOnlyWhileItOutlastsItsLimit(t *testing.T) {
 	h := &host.Host{Now: time.Unix(1_800_000_000, 0)}
 	h.Layout.Replicas = 5
-	r := &Replica{host: h}
-	r.startCopy(4, wire.Cursor{Boot: 1, Position: 1}, h.Now)
+	r := &Replica{copier: copier{host: h, cursors: new(cursorState)}}
+	r.copier.startCopy(4, wire.Cursor{Boot: 1, Position: 1}, h.Now)
 	require.Equal(t, "IsCopyBehind at the start", r.IsCopyBehind(), false)
 	h.Now = h.Now.Add(maxCopyDuration)
 	require.Equal(t, "IsCopyBehind after maxCopyDuration", r.IsCopyBehind(), true)
-	r.sources[4].isCopying = false
+	r.copier.sources[4].isCopying = false
 	require.Equal(t, "IsCopyBehind after the copy", r.IsCopyBehind(), false)
 }
