@@ -55,10 +55,12 @@ func (m *Mesh) changeAddressBookAs(signer authority.Signer, change func(*bookCha
 	}
 	m.Authority, m.AddressBook = signer, *previous.Clone()
 	m.AddressBook.Version, m.AddressBook.IsFirstFormat = max(usedVersion+1, topology.GetFirstVersion(len(signer.Chain))), false
-	if err := change(&bookChange{m, &m.AddressBook, m.getPendingFiles(), usedVersion - previous.Version}); err != nil {
+	next := &bookChange{m, &m.AddressBook, m.getPendingFiles(), usedVersion - previous.Version}
+	if err := change(next); err != nil {
 		m.AddressBook = previous
 		return err
 	}
+	next.dateRetiredGroups(nil) // An earlier release dated none.
 	if err := atomicfile.SyncDirectory(config.GetNodesDirectory(m.Directory)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
