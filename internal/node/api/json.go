@@ -15,7 +15,7 @@ var jsonOutput = protojson.MarshalOptions{EmitDefaultValues: true}
 // Connect's default it rejects unknown fields, since a misspelled "round" would
 // otherwise mean round 0, and it writes zero values such as a weight of 0.
 //
-// The messages of Verify avoid protojson's reflection; see journal/decisions/stock-clients.md.
+// The messages of Verify use the faster json/v2; see journal/decisions/stock-clients.md.
 type strictJSON string
 
 func (c strictJSON) Name() string { return string(c) }
@@ -37,4 +37,12 @@ func (strictJSON) Unmarshal(data []byte, message any) error {
 		return nil
 	}
 	return protojson.Unmarshal(data, message.(proto.Message))
+}
+
+func convertEach[From, To any](elements []From, convert func(From) To) []To {
+	converted := make([]To, len(elements))
+	for index, element := range elements {
+		converted[index] = convert(element)
+	}
+	return converted
 }

@@ -57,7 +57,7 @@ func FuzzParseCommonRequest(f *testing.F) {
 	})
 }
 
-func TestCommonRequestsNeedNoReflection(t *testing.T) {
+func TestCommonRequestsNeedNoProtojson(t *testing.T) {
 	full := new(qcmeshv1.VerifyRequest)
 	setEveryField(full.ProtoReflect())
 	for _, request := range append(commonRequests, protojson.Format(full), string(marshalRequest(t, certificate.MaxSignatures))) {

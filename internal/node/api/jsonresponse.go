@@ -1,142 +1,120 @@
 package api
 
 import (
-	"encoding/base64"
-	"strconv"
+	"bytes"
 
-	"google.golang.org/protobuf/types/known/wrapperspb"
+	"github.com/go-json-experiment/json"
 
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
-// appendVerifyResponse appends what jsonOutput writes for response, without reflection.
+// jsonResponse is a VerifyResponse. An enum is its name or, if it has none, its number.
+type jsonResponse struct {
+	Verdict                 any          `json:"verdict"`
+	Reason                  any          `json:"reason"`
+	Message                 string       `json:"message"`
+	Weight                  uint32       `json:"weight"`
+	Threshold               uint32       `json:"threshold"`
+	Signers                 []jsonSigner `json:"signers"`
+	PossiblyAcceptedDigests [][]byte     `json:"possiblyAcceptedDigests"`
+	HistoryIncomplete       bool         `json:"historyIncomplete"`
+	RetryAfterMs            uint32       `json:"retryAfterMs"`
+	Receipt                 *jsonReceipt `json:"receipt,omitzero"`
+	Group                   *jsonGroup   `json:"group,omitzero"`
+}
+
+type jsonSigner struct {
+	PublicKey      []byte `json:"publicKey"`
+	ID             string `json:"id"`
+	Status         any    `json:"status"`
+	SharedAncestor string `json:"sharedAncestor"`
+}
+
+type jsonGroup struct {
+	ID                uint32   `json:"id"`
+	UnreachableOwners []string `json:"unreachableOwners"`
+}
+
+type jsonReceipt struct {
+	Version         uint32     `json:"version"`
+	Mesh            string     `json:"mesh"`
+	GenesisHash     []byte     `json:"genesisHash"`
+	Replicas        uint32     `json:"replicas"`
+	Committee       string     `json:"committee"`
+	Epoch           uint64     `json:"epoch,string"`
+	Round           uint64     `json:"round,string"`
+	HeadDigest      []byte     `json:"headDigest"`
+	Threshold       uint32     `json:"threshold"`
+	Signers         [][]byte   `json:"signers"`
+	Client          string     `json:"client"`
+	Votes           []jsonVote `json:"votes"`
+	Signatures      [][]byte   `json:"signatures"`
+	AddedOwnerCount uint32     `json:"addedOwnerCount"`
+}
+
+type jsonVote struct {
+	Node            uint32      `json:"node"`
+	KeyGeneration   uint64      `json:"keyGeneration,string"`
+	UnixTimeUs      int64       `json:"unixTimeUs,string"`
+	RegistrySize    uint64      `json:"registrySize,string"`
+	RegistryHead    []byte      `json:"registryHead"`
+	Owners          []jsonOwner `json:"owners"`
+	LeafIndex       uint32      `json:"leafIndex"`
+	LeafCount       uint32      `json:"leafCount"`
+	Path            [][]byte    `json:"path"`
+	Signature       []byte      `json:"signature"`
+	SigningKey      []byte      `json:"signingKey"`
+	KeySignature    []byte      `json:"keySignature"`
+	NodeCertificate []byte      `json:"nodeCertificate"`
+}
+
+type jsonOwner struct {
+	Incarnation      uint64 `json:"incarnation,string"`
+	MinKeyGeneration uint64 `json:"minKeyGeneration,string"`
+}
+
+// appendVerifyResponse appends what jsonOutput writes for r.
 // TestVerifyResponseHasEveryField fails if the schema gains a field that is missing here.
-func appendVerifyResponse(output []byte, response *qcmeshv1.VerifyResponse) ([]byte, error) {
-	w := jsonWriter{output: output}
-	w.writeEnum(`{"verdict":`, int32(response.Verdict), qcmeshv1.Verdict_name)
-	w.writeEnum(`,"reason":`, int32(response.Reason), qcmeshv1.Reason_name)
-	w.writeString(`,"message":`, response.Message)
-	w.writeInteger(`,"weight":`, int64(response.Weight))
-	w.writeInteger(`,"threshold":`, int64(response.Threshold))
-	writeArray(&w, `,"signers":`, response.Signers, func(signer *qcmeshv1.Signer) {
-		w.writeBytes(`{"publicKey":`, signer.GetPublicKey())
-		w.writeString(`,"id":`, signer.GetId())
-		w.writeEnum(`,"status":`, int32(signer.GetStatus()), qcmeshv1.SignerStatus_name)
-		w.writeString(`,"sharedAncestor":`, signer.GetSharedAncestor())
-		w.writeRaw("}")
+func appendVerifyResponse(output []byte, r *qcmeshv1.VerifyResponse) ([]byte, error) {
+	response := &jsonResponse{
+		convertEnum(r.Verdict, qcmeshv1.Verdict_name), convertEnum(r.Reason, qcmeshv1.Reason_name), r.Message, r.Weight, r.Threshold,
+		convertEach(r.Signers, convertSigner), r.PossiblyAcceptedDigests, r.HistoryIncomplete, r.RetryAfterMs, convertReceipt(r.Receipt), nil,
+	}
+	if r.Group != nil {
+		response.Group = &jsonGroup{r.Group.Id, r.Group.UnreachableOwners}
+	}
+	buffer := bytes.NewBuffer(output)
+	err := json.MarshalWrite(buffer, response)
+	return buffer.Bytes(), err
+}
+
+func convertEnum[E ~int32](value E, names map[int32]string) any {
+	if name, isKnown := names[int32(value)]; isKnown {
+		return name
+	}
+	return int32(value)
+}
+
+func convertSigner(s *qcmeshv1.Signer) jsonSigner {
+	return jsonSigner{s.GetPublicKey(), s.GetId(), convertEnum(s.GetStatus(), qcmeshv1.SignerStatus_name), s.GetSharedAncestor()}
+}
+
+func convertReceipt(r *qcmeshv1.Receipt) *jsonReceipt {
+	if r == nil {
+		return nil
+	}
+	return &jsonReceipt{
+		r.Version, r.Mesh, r.GenesisHash, r.Replicas, r.Committee, r.Epoch, r.Round, r.HeadDigest, r.Threshold, r.Signers, r.Client,
+		convertEach(r.Votes, convertVote), r.Signatures, r.AddedOwnerCount,
+	}
+}
+
+func convertVote(v *qcmeshv1.ReceiptVote) jsonVote {
+	owners := convertEach(v.Owners, func(owner *qcmeshv1.OwnerState) jsonOwner {
+		return jsonOwner{owner.Incarnation, owner.MinKeyGeneration}
 	})
-	w.writeBytesArray(`,"possiblyAcceptedDigests":`, response.PossiblyAcceptedDigests)
-	w.writeRaw(`,"historyIncomplete":`, strconv.FormatBool(response.HistoryIncomplete))
-	w.writeInteger(`,"retryAfterMs":`, int64(response.RetryAfterMs))
-	if response.Receipt != nil {
-		w.writeReceipt(response.Receipt)
+	return jsonVote{
+		v.Node, v.KeyGeneration, v.UnixTimeUs, v.RegistrySize, v.RegistryHead, owners,
+		v.LeafIndex, v.LeafCount, v.Path, v.Signature, v.SigningKey, v.KeySignature, v.NodeCertificate,
 	}
-	if group := response.Group; group != nil {
-		w.writeInteger(`,"group":{"id":`, int64(group.Id))
-		writeArray(&w, `,"unreachableOwners":`, group.UnreachableOwners, func(owner string) { w.writeString("", owner) })
-		w.writeRaw("}")
-	}
-	w.writeRaw("}")
-	return w.output, w.err
-}
-
-func (w *jsonWriter) writeReceipt(receipt *qcmeshv1.Receipt) {
-	w.writeInteger(`,"receipt":{"version":`, int64(receipt.Version))
-	w.writeString(`,"mesh":`, receipt.Mesh)
-	w.writeBytes(`,"genesisHash":`, receipt.GenesisHash)
-	w.writeInteger(`,"replicas":`, int64(receipt.Replicas))
-	w.writeString(`,"committee":`, receipt.Committee)
-	w.writeUint64(`,"epoch":`, receipt.Epoch)
-	w.writeUint64(`,"round":`, receipt.Round)
-	w.writeBytes(`,"headDigest":`, receipt.HeadDigest)
-	w.writeInteger(`,"threshold":`, int64(receipt.Threshold))
-	w.writeBytesArray(`,"signers":`, receipt.Signers)
-	w.writeString(`,"client":`, receipt.Client)
-	writeArray(w, `,"votes":`, receipt.Votes, w.writeVote)
-	w.writeBytesArray(`,"signatures":`, receipt.Signatures)
-	w.writeInteger(`,"addedOwnerCount":`, int64(receipt.AddedOwnerCount))
-	w.writeRaw("}")
-}
-
-func (w *jsonWriter) writeVote(vote *qcmeshv1.ReceiptVote) {
-	w.writeInteger(`{"node":`, int64(vote.Node))
-	w.writeUint64(`,"keyGeneration":`, vote.KeyGeneration)
-	w.writeRaw(`,"unixTimeUs":"`, strconv.FormatInt(vote.UnixTimeUs, 10), `"`)
-	w.writeUint64(`,"registrySize":`, vote.RegistrySize)
-	w.writeBytes(`,"registryHead":`, vote.RegistryHead)
-	writeArray(w, `,"owners":`, vote.Owners, func(owner *qcmeshv1.OwnerState) {
-		w.writeUint64(`{"incarnation":`, owner.Incarnation)
-		w.writeUint64(`,"minKeyGeneration":`, owner.MinKeyGeneration)
-		w.writeRaw("}")
-	})
-	w.writeInteger(`,"leafIndex":`, int64(vote.LeafIndex))
-	w.writeInteger(`,"leafCount":`, int64(vote.LeafCount))
-	w.writeBytesArray(`,"path":`, vote.Path)
-	w.writeBytes(`,"signature":`, vote.Signature)
-	w.writeBytes(`,"signingKey":`, vote.SigningKey)
-	w.writeBytes(`,"keySignature":`, vote.KeySignature)
-	w.writeBytes(`,"nodeCertificate":`, vote.NodeCertificate)
-	w.writeRaw("}")
-}
-
-// jsonWriter appends values, each after a prefix of literal JSON.
-type jsonWriter struct {
-	output []byte
-	// err is the first error. Later writes do not clear it.
-	err error
-}
-
-func (w *jsonWriter) writeRaw(parts ...string) {
-	for _, part := range parts {
-		w.output = append(w.output, part...)
-	}
-}
-
-func (w *jsonWriter) writeInteger(prefix string, value int64) {
-	w.writeRaw(prefix)
-	w.output = strconv.AppendInt(w.output, value, 10)
-}
-
-// writeUint64 writes a string, as the protobuf mapping requires.
-func (w *jsonWriter) writeUint64(prefix string, value uint64) {
-	w.writeRaw(prefix, `"`)
-	w.output = append(strconv.AppendUint(w.output, value, 10), '"')
-}
-
-func (w *jsonWriter) writeEnum(prefix string, value int32, names map[int32]string) {
-	if name, isKnown := names[value]; isKnown {
-		w.writeRaw(prefix, `"`, name, `"`)
-	} else {
-		w.writeInteger(prefix, int64(value))
-	}
-}
-
-func (w *jsonWriter) writeBytes(prefix string, value []byte) {
-	w.writeRaw(prefix, `"`)
-	w.output = append(base64.StdEncoding.AppendEncode(w.output, value), '"')
-}
-
-// writeString leaves escapes and the validation of UTF-8 to protojson.
-func (w *jsonWriter) writeString(prefix, value string) {
-	if isPlainText(value) {
-		w.writeRaw(prefix, `"`, value, `"`)
-	} else if w.err == nil {
-		w.writeRaw(prefix)
-		w.output, w.err = jsonOutput.MarshalAppend(w.output, wrapperspb.String(value))
-	}
-}
-
-func (w *jsonWriter) writeBytesArray(prefix string, values [][]byte) {
-	writeArray(w, prefix, values, func(value []byte) { w.writeBytes("", value) })
-}
-
-func writeArray[T any](w *jsonWriter, prefix string, elements []T, writeElement func(T)) {
-	w.writeRaw(prefix, "[")
-	for index, element := range elements {
-		if index > 0 {
-			w.writeRaw(",")
-		}
-		writeElement(element)
-	}
-	w.writeRaw("]")
 }
