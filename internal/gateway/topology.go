@@ -131,7 +131,9 @@ func callGetTopology(verifier verifierClient, ctx context.Context, request *qcme
 func (r *reader) joinTopology(origin directory.Origin, response *qcmeshv1.GetTopologyResponse) {
 	nodes := make([]clientwire.Node, len(response.Nodes))
 	for index, node := range response.Nodes {
-		nodes[index] = clientwire.Node{ID: getNodeID(response, index), Endpoint: node.Endpoint, MinKeyGeneration: topology.KeyGeneration(node.MinKeyGeneration)}
+		nodes[index] = clientwire.Node{
+			ID: getNodeID(response, index), Endpoint: node.Endpoint, MinKeyGeneration: topology.KeyGeneration(node.MinKeyGeneration), Site: topology.HashSiteName(node.Site),
+		}
 		if slices.Contains(response.RetiredGroups, node.Group) {
 			nodes[index].Endpoint = "" // the response has an endpoint of group 0 in its stead
 		}

@@ -17,7 +17,7 @@ func main() {
 	var isJSON bool
 	root := &cobra.Command{
 		Use:   "failures",
-		Short: "Send load to one group of six across sites with delay and loss, apply faults, and check every answer",
+		Short: "Send load to groups of six across sites with delay and loss, apply faults, and check every answer",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			report, err := failures.RunBenchmark(command.Context(), options, os.Stderr)
@@ -31,9 +31,10 @@ func main() {
 		},
 	}
 	flags := root.Flags()
-	flags.StringVar(&options.Steps, "steps", "5s cut 2, 20s heal 2, 22s cut 1", "faults in order of time: cut or heal a site; kill, start, refill, pause, slow or resume a node; throttle the clients to a percentage of their packet rate")
+	flags.StringVar(&options.Steps, "steps", "5s cut 2, 20s heal 2, 22s cut 1", "faults in order of time: cut, heal, kill-site or start-site a site; kill, start, refill, pause, slow or resume a node; throttle the clients to a percentage of their packet rate")
 	flags.DurationVar(&options.Duration, "duration", 28*time.Second, "length of the timed load")
-	flags.IntVar(&options.SiteCount, "sites", 3, "number of sites; node N is in site N modulo this")
+	flags.IntVar(&options.GroupCount, "groups", 1, "number of groups")
+	flags.IntVar(&options.SiteCount, "sites", 3, "number of sites; in the first group, node N is in site N modulo this")
 	flags.IntVar(&options.ClientSite, "client-site", 0, "site of all clients; the value of --sites is a site without nodes")
 	flags.DurationVar(&options.RoundTrip, "round-trip", 20*time.Millisecond, "round-trip time between two sites")
 	flags.Float64Var(&options.LossRate, "loss", 0.01, "share of the packets between sites that is dropped in each direction, from the start of the timed load")

@@ -1,4 +1,4 @@
-// Package failures measures the latency of one group of six while sites and owners fail.
+// Package failures measures the latency of groups of six while sites and owners fail.
 package failures
 
 import (
@@ -19,32 +19,35 @@ import (
 )
 
 const (
-	// clientsPerShard keeps a load process within 20,000 file descriptors.
-	clientsPerShard = 2500
+	// connectionsPerShard keeps a load process within 20,000 file descriptors.
+	connectionsPerShard = 15_000
 	// maxQueueDelay sizes the queue of the clients' machine.
 	maxQueueDelay = 100 * time.Millisecond
 )
 
 // Options describes a run. The flags of command failures explain the fields.
 type Options struct {
-	Directory, Executable, CapturePath, Steps       string
-	SiteCount, ClientSite, ClientCount, CPUsPerNode int
-	Rate, LossRate, ClientPacketRate                float64
-	RoundTrip, SetupTime, WarmUp, Duration          time.Duration
-	Sysctls, LoadFlags                              []string
-	KeepsFiles                                      bool
+	Directory, Executable, CapturePath, Steps                   string
+	GroupCount, SiteCount, ClientSite, ClientCount, CPUsPerNode int
+	Rate, LossRate, ClientPacketRate                            float64
+	RoundTrip, SetupTime, WarmUp, Duration                      time.Duration
+	Sysctls, LoadFlags                                          []string
+	KeepsFiles                                                  bool
 }
 
 // RunBenchmark returns an error if an answer is wrong.
 func RunBenchmark(ctx context.Context, options Options, progress io.Writer) (report *Report, err error) {
-	if options.SiteCount < 1 || options.SiteCount > nodeCount || options.ClientSite < 0 || options.ClientSite > options.SiteCount {
-		return nil, fmt.Errorf("--sites is %d and --client-site is %d, expected 1 to %d and 0 to --sites", options.SiteCount, options.ClientSite, nodeCount)
+	if options.GroupCount < 1 || options.GroupCount > connectionsPerShard/replicas {
+		return nil, fmt.Errorf("--groups is %d, expected 1 to %d", options.GroupCount, connectionsPerShard/replicas)
 	}
-	steps, err := parseSteps(options.Steps, options.SiteCount, options.Duration)
+	if options.SiteCount < 1 || options.SiteCount > replicas || options.ClientSite < 0 || options.ClientSite > options.SiteCount {
+		return nil, fmt.Errorf("--sites is %d and --client-site is %d, expected 1 to %d and 0 to --sites", options.SiteCount, options.ClientSite, replicas)
+	}
+	m := &mesh{Options: &options, nodes: make([]node, options.GroupCount*replicas)}
+	steps, err := parseSteps(options.Steps, options.SiteCount, len(m.nodes), options.Duration)
 	if err != nil {
 		return nil, err
 	}
-	m := &mesh{Options: &options}
 	if m.workDirectory, err = os.MkdirTemp(options.Directory, "qcmesh-bench-"); err != nil {
 		return nil, err
 	}
@@ -105,7 +108,7 @@ func (m *mesh) limitClientPackets(ctx context.Context, start time.Time) error {
 
 // sendLoad runs `qcmesh load` in shards, and applies steps meanwhile.
 func (m *mesh) sendLoad(ctx context.Context, steps []Step) ([]*history.History, error) {
-	start := time.Now().Add(m.SetupTime)
+	start, clientsPerShard := time.Now().Add(m.SetupTime), connectionsPerShard/len(m.nodes)
 	histories := make([]*history.History, (m.ClientCount+clientsPerShard-1)/clientsPerShard)
 	tasks, loadContext := errgroup.WithContext(ctx)
 	for index := range histories {

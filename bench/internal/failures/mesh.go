@@ -18,25 +18,27 @@ import (
 	"github.com/wilhaven/qcmesh/bench/internal/wan"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 )
 
 const (
-	nodeCount  = 6
+	replicas   = 6
 	slowPeriod = 50 * time.Millisecond
 )
 
-// mesh is one group. Node N is in site N modulo SiteCount.
+// mesh has one host per site. In the first group, node N is in site N modulo SiteCount.
 type mesh struct {
 	*Options
 	network       *wan.Network
 	bottleneck    *wan.Bottleneck // nil without ClientPacketRate
 	workDirectory string
-	nodes         [nodeCount]node
+	nodes         []node
 	loadCPUs      string
 	packetCounts  []int
 }
 
 type node struct {
+	site    int
 	cpus    string
 	process *exec.Cmd // nil while the node is killed
 	// stopSlowing is set after Slow. It returns once the node gets no more signals.
@@ -61,8 +63,8 @@ func (m *mesh) assignCPUs() error {
 			cpus = append(cpus, strconv.Itoa(cpu))
 		}
 	}
-	if len(cpus) <= nodeCount*m.CPUsPerNode {
-		return fmt.Errorf("%d CPUs are allowed, expected more than %d for --cpus-per-node %d", len(cpus), nodeCount*m.CPUsPerNode, m.CPUsPerNode)
+	if len(cpus) <= len(m.nodes)*m.CPUsPerNode {
+		return fmt.Errorf("%d CPUs are allowed, expected more than %d for --cpus-per-node %d", len(cpus), len(m.nodes)*m.CPUsPerNode, m.CPUsPerNode)
 	}
 	for index := range m.nodes {
 		m.nodes[index].cpus, cpus = strings.Join(cpus[:m.CPUsPerNode], ","), cpus[m.CPUsPerNode:]
@@ -80,9 +82,31 @@ func (m *mesh) startNodes(ctx context.Context) error {
 	if err := errors.Join(m.assignCPUs(), os.WriteFile(hostsPath, []byte(hosts.String()), 0o600)); err != nil {
 		return err
 	}
-	_, err := harness.CaptureOutput(m.newCommand(ctx, 0, "", "init", "--hosts", hostsPath, "--anchor-directory", filepath.Join(m.workDirectory, "anchors")))
-	for index := 0; err == nil && index < nodeCount; index++ {
-		err = m.startNode(ctx, index)
+	if _, err := harness.CaptureOutput(m.newCommand(ctx, 0, "", "init", "--hosts", hostsPath, "--nodes", strconv.Itoa(len(m.nodes)),
+		"--anchor-directory", filepath.Join(m.workDirectory, "anchors"))); err != nil {
+		return err
+	}
+	for site := range m.SiteCount {
+		ids, err := meshdirectory.ListNodes(m.getMeshDirectory(), wan.FormatAddress(site))
+		if err != nil {
+			return err
+		}
+		for _, id := range ids {
+			m.nodes[id].site = site
+			if err := m.startNode(ctx, int(id)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// applyToSite applies action to each node of site.
+func (m *mesh) applyToSite(ctx context.Context, action Action, site int) (err error) {
+	for index := range m.nodes {
+		if m.nodes[index].site == site {
+			err = errors.Join(err, m.applyStep(ctx, Step{Action: action, Target: index}))
+		}
 	}
 	return err
 }
@@ -97,7 +121,7 @@ func (m *mesh) startNode(ctx context.Context, index int) error {
 		return err
 	}
 	defer log.Close()
-	process := m.newCommand(ctx, index%m.SiteCount, n.cpus, "node", "--id", name)
+	process := m.newCommand(ctx, n.site, n.cpus, "node", "--id", name)
 	process.Stderr, process.SysProcAttr.Pdeathsig = log, syscall.SIGKILL
 	if err := process.Start(); err != nil {
 		return err
@@ -117,6 +141,10 @@ func (m *mesh) applyStep(ctx context.Context, step Step) error {
 	case Cut, Heal:
 		m.network.SetCut(step.Target, step.Action == Cut)
 		return nil
+	case KillSite:
+		return m.applyToSite(ctx, Kill, step.Target)
+	case StartSite:
+		return m.applyToSite(ctx, Start, step.Target)
 	case Refill:
 		data := filepath.Join(config.GetNodeDirectory(m.getMeshDirectory(), topology.NodeID(step.Target)), "data")
 		if err := os.RemoveAll(data); err != nil {

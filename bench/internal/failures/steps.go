@@ -11,20 +11,22 @@ import (
 // Action is what a step does to a site or a node.
 type Action string
 
-// The actions. Throttle takes a percentage of Options.ClientPacketRate, the next two a site, and the others a node.
+// The actions. Throttle takes a percentage of Options.ClientPacketRate, the next four a site, and the others a node.
 const (
-	Throttle Action = "throttle"
-	Cut      Action = "cut"
-	Heal     Action = "heal"
-	Kill     Action = "kill"
-	Start    Action = "start"
-	Refill   Action = "refill" // deletes the data of a killed node, and starts it
-	Pause    Action = "pause"
-	Slow     Action = "slow" // lets the node run for a tenth of each 50 ms
-	Resume   Action = "resume"
+	Throttle  Action = "throttle"
+	Cut       Action = "cut"
+	Heal      Action = "heal"
+	KillSite  Action = "kill-site"
+	StartSite Action = "start-site"
+	Kill      Action = "kill"
+	Start     Action = "start"
+	Refill    Action = "refill" // deletes the data of a killed node, and starts it
+	Pause     Action = "pause"
+	Slow      Action = "slow" // lets the node run for a tenth of each 50 ms
+	Resume    Action = "resume"
 )
 
-var actions = []Action{Throttle, Cut, Heal, Kill, Start, Refill, Pause, Slow, Resume}
+var actions = []Action{Throttle, Cut, Heal, KillSite, StartSite, Kill, Start, Refill, Pause, Slow, Resume}
 
 // Step is one fault, or its end.
 type Step struct {
@@ -35,7 +37,7 @@ type Step struct {
 }
 
 // parseSteps reads a list such as "5s cut 2, 20s heal 2".
-func parseSteps(text string, siteCount int, duration time.Duration) (steps []Step, err error) {
+func parseSteps(text string, siteCount, nodeCount int, duration time.Duration) (steps []Step, err error) {
 	var earliest time.Duration
 	for element := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == ',' }) {
 		fields := strings.Fields(element)
@@ -44,7 +46,7 @@ func parseSteps(text string, siteCount int, duration time.Duration) (steps []Ste
 		}
 		step, targetCount := Step{Action: Action(fields[1])}, nodeCount
 		switch step.Action {
-		case Cut, Heal:
+		case Cut, Heal, KillSite, StartSite:
 			targetCount = siteCount
 		case Throttle:
 			targetCount = 101

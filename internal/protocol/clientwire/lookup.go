@@ -42,6 +42,7 @@ type Node struct {
 	Endpoint string
 	// MinKeyGeneration revokes the node's TLS keys of lower generations.
 	MinKeyGeneration topology.KeyGeneration
+	Site             topology.SiteID
 }
 
 // Placement lists the groups of a committee epoch.
@@ -82,6 +83,7 @@ func (m *LookupReply) Code(c *codec.Coder) {
 		codec.Uint(c, &node.ID)
 		c.String(&node.Endpoint)
 		codec.Uint(c, &node.MinKeyGeneration)
+		codec.Uint(c, &node.Site)
 	})
 	codec.Slice(c, &m.Placements, func(placement *Placement, c *codec.Coder) {
 		c.String(&placement.Committee)

@@ -15,7 +15,7 @@ type pingSchedule struct {
 	earliestLate time.Time
 	// next is zero while no ping is planned.
 	next time.Time
-	// silent are the owners that a voter has reported as silent. A false report causes only pings.
+	// silent are the owners that a voter has reported as silent. A false report causes only pings and requests.
 	silent quorum.Slots
 }
 
@@ -65,10 +65,11 @@ func (c *Collector) updatePings(a *attempt, link *Link, vote *clientwire.Vote) {
 	if a.isCongested = c.pool.IsReplyLate(link); votedCount == 1 {
 		c.isCongested = a.isCongested
 	}
+	a.pings.silent |= vote.SilentPeers
+	c.reviewSkippedOwners(a, vote)
 	if votedCount >= majority {
 		return
 	}
-	a.pings.silent |= vote.SilentPeers
 	if votedCount == majority-1 {
 		a.pings.earliestLate = c.clock.Now().Add(linkpool.LateVoteMargin)
 	}

@@ -57,6 +57,19 @@ func (c *Collector) askUnreachedOwners(a *attempt) {
 	}
 }
 
+// reviewSkippedOwners considers the owners that a has not asked, and that the sender of vote has lately heard. It asks
+// them if too many of the others are reported as silent, and otherwise only probes their site.
+func (c *Collector) reviewSkippedOwners(a *attempt, vote *clientwire.Vote) {
+	heard := (bitset.Only(a.group.Layout.Replicas) - 1) &^ a.repair.asked &^ vote.SilentPeers
+	switch {
+	case heard == 0:
+	case (a.voted | a.getAwaited()&^a.pings.silent).Count() < a.group.Layout.Majority():
+		c.askOwners(a, heard, true)
+	default:
+		a.group.ProbeSilentSites(heard)
+	}
+}
+
 // awaitsHandshakes reports whether a lacks a majority of votes only because of slow handshakes. It does
 // not if a majority has answered, and only a retry would ask those that gave no vote again.
 func (a *attempt) awaitsHandshakes(pool *linkpool.Pool) bool {

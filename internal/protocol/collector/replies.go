@@ -35,6 +35,7 @@ func (c *Collector) HandleFrame(link *Link, frame []byte) error {
 	if err != nil {
 		return err
 	}
+	c.pool.RecordSiteAnswer(link)
 	if _, isPing := message.(*clientwire.Ping); isPing {
 		return nil
 	}
@@ -133,7 +134,7 @@ func (c *Collector) HandleClose(link *Link, cause error) {
 	for _, id := range affected {
 		if a, slot := c.attempts.takeAnswer(link, id); a != nil {
 			a.disconnected |= bitset.Only(slot)
-			if a.phase == phaseVoting && link.MayRedialAtOnce() && a.repair.requestCounts[slot] < clientwire.MaxRequestsPerAttempt {
+			if a.phase == phaseVoting && link.MayRedialAtOnce() && !a.group.IsSkipped(slot) && a.repair.requestCounts[slot] < clientwire.MaxRequestsPerAttempt {
 				c.askOwners(a, bitset.Only(slot), true)
 			}
 			c.failSlot(a, slot, failure)

@@ -101,7 +101,9 @@ func getPlacement(epoch *registry.Epoch) clientwire.Placement {
 func ListKnownNodes(log *registrylog.Log, ids []topology.NodeID) (nodes []clientwire.Node) {
 	for _, id := range ids {
 		if address := log.Members.GetAddressBook().Find(id); address != nil {
-			nodes = append(nodes, clientwire.Node{ID: id, Endpoint: address.API, MinKeyGeneration: log.Members.GetBookKeys(id).MinGeneration})
+			nodes = append(nodes, clientwire.Node{
+				ID: id, Endpoint: address.API, MinKeyGeneration: log.Members.GetBookKeys(id).MinGeneration, Site: topology.HashSiteName(address.Site),
+			})
 		}
 	}
 	return nodes

@@ -100,7 +100,7 @@ func (d *Directory) SetReportedNodes(origin Origin, addressBookVersion uint64, n
 	for index, node := range nodes {
 		known := d.nodes[node.ID]
 		known.joinRevocation(report{reporter: origin.Node, keyGeneration: origin.KeyGeneration, addressBookVersion: addressBookVersion}, node.MinKeyGeneration)
-		d.nodes[node.ID], addresses[index] = known, clientwire.Node{ID: node.ID, Endpoint: node.Endpoint}
+		d.nodes[node.ID], addresses[index] = known, clientwire.Node{ID: node.ID, Endpoint: node.Endpoint, Site: node.Site}
 	}
 	d.joinNodes(report{reporter: UnnamedReporter, addressBookVersion: addressBookVersion}, addresses)
 }

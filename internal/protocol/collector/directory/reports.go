@@ -125,6 +125,9 @@ func (n *knownNode) joinNode(r report, reported clientwire.Node) {
 		}
 		n.reporter = r.reporter
 	}
+	if n.Endpoint == reported.Endpoint {
+		n.Site = reported.Site
+	}
 }
 
 func (n *knownNode) setAddress(r report, endpoint, previousEndpoint string) {

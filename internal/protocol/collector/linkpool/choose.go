@@ -32,15 +32,16 @@ func (g *Group) isSpare(slot int) bool {
 	return (slot+len(g.owners)-g.firstSlot)%len(g.owners) >= g.Layout.Majority()
 }
 
-// getLag returns the number of unanswered requests. It is far higher without a connection, and highest if that would be spare.
+// getLag returns the number of unanswered requests. It is far higher without a connection, and highest if that would be spare or the owner is skipped.
 func (g *Group) getLag(slot int) int {
-	if link := g.GetConnectedLink(slot); link != nil {
+	switch link := g.GetConnectedLink(slot); {
+	case g.IsSkipped(slot), link == nil && g.isSpare(slot):
+		return math.MaxInt
+	case link == nil:
+		return math.MaxInt - 1
+	default:
 		return link.openCount
 	}
-	if g.isSpare(slot) {
-		return math.MaxInt
-	}
-	return math.MaxInt - 1
 }
 
 // ChooseCoordinator returns the link to the owner that coordinates the next call, or nil if none is usable.

@@ -16,7 +16,7 @@ func (p *Pool) SendCreditRequest(group topology.GroupID, preferred quorum.Slots,
 	g := p.groups[group]
 	isUsable := func(slot int) bool {
 		link := g.GetConnectedLink(slot)
-		return link != nil && !link.isSilent(p.clock)
+		return link != nil && !link.isSilent(p.clock) && !g.IsSkipped(slot)
 	}
 	slots := p.random.Perm(len(g.owners))
 	index := slices.IndexFunc(slots, func(slot int) bool { return isUsable(slot) && preferred.Has(slot) })

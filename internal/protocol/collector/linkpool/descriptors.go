@@ -1,10 +1,5 @@
 package linkpool
 
-import (
-	"maps"
-	"slices"
-)
-
 // CountOpenLinks returns the number of vote links that are connecting or connected.
 func (g *Group) CountOpenLinks() (count int) {
 	for slot := range g.owners {
@@ -40,8 +35,7 @@ func (p *Pool) CloseIdleLink() {
 // chooseEvictedLink returns an idle link that needy's votes do not use, or nil. It prefers one
 // that no majority needs, and then the least recently used.
 func (p *Pool) chooseEvictedLink(needy *Group) (oldest *Link) {
-	for _, id := range slices.Sorted(maps.Keys(p.groups)) {
-		g := p.groups[id]
+	for _, g := range p.listGroups() {
 		for slot := range g.owners {
 			if link := g.owners[slot].verifyLink; link.IsOpen() && link.isConnected && link.openCount == 0 {
 				return link

@@ -33,6 +33,9 @@ type owner struct {
 	dialedAt     time.Time
 	failureCount int
 	lastError    error
+	// site is nil if the owner has none. deferredUntil is set by spreadRedials.
+	site          *site
+	deferredUntil time.Time
 }
 
 func (o *owner) delayRedial(p *Pool, cause error) {
@@ -72,9 +75,15 @@ func (g *Group) CloseIfFailed(slot int, isCongested bool) {
 }
 
 // OpenVoteLink returns the link to the owner at slot, and opens one if there is none. It returns
-// nil if the owner lags by MaxLag requests or, unless isNeeded is set, has failed recently or is silent.
+// nil if the owner lags by MaxLag requests or, unless isNeeded is set, has failed recently, is silent or IsSkipped.
 // All requests on a silent link would reach the owner together, at the end of its pause or partition.
 func (g *Group) OpenVoteLink(slot int, isNeeded bool) *Link {
+	if o := &g.owners[slot]; !isNeeded && g.IsSkipped(slot) {
+		if o.site.isSilent(g.pool.clock) {
+			o.site.skippedAt = g.pool.clock.Now()
+		}
+		return nil
+	}
 	link := g.openOwnerLink(slot, &g.owners[slot].voteLink, clientwire.VoteProtocol, isNeeded)
 	if link != nil && (link.openCount >= g.AttemptCount+MaxLag || !isNeeded && link.isSilent(g.pool.clock)) {
 		return nil
@@ -93,7 +102,9 @@ func (g *Group) openOwnerLink(slot int, link **Link, protocol string, isNeeded b
 		return *link
 	}
 	o, id := &g.owners[slot], g.Layout.Owner(g.ID, slot)
-	endpoint := g.pool.directory.GetNode(id).Endpoint
+	node := g.pool.directory.GetNode(id)
+	endpoint := node.Endpoint
+	o.site = g.pool.getOrAddSite(node.Site)
 	hasMoved := *link != nil && (*link).Endpoint != endpoint
 	if endpoint == "" || !isNeeded && !hasMoved && !g.pool.clock.IsDue(o.redialAt) {
 		return nil

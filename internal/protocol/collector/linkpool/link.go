@@ -87,6 +87,7 @@ func (p *Pool) HandleConnect(link *Link, node topology.NodeID, generation topolo
 	link.Node, link.keyGeneration, link.isConnected = node, generation, true
 	link.connectedAt = p.clock.Now()
 	link.pings.roundTrip = p.clock.Now().Sub(link.openedAt) / 2 // one each for TCP and TLS
+	p.RecordSiteAnswer(link)
 	return nil
 }
 
@@ -139,6 +140,7 @@ func (p *Pool) closeLink(link *Link, cause error) {
 
 func (p *Pool) markClosed(link *Link, cause error) {
 	link.isClosed = true
+	link.recordSiteClose()
 	if link.owner == nil {
 		delete(p.endpointLinks, link.Address)
 	} else if !errors.Is(cause, errOutdated) {
@@ -153,6 +155,7 @@ func (p *Pool) Send(link *Link, frame []byte) {
 		link.activeAt = p.clock.Now()
 	}
 	link.openCount++
+	p.recordSiteRequest(link)
 	p.environment.Send(link, frame)
 }
 

@@ -1,0 +1,126 @@
+package linkpool
+
+import (
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector/timing"
+)
+
+// A client of a large mesh uses each link once in seconds. If each link had to find out that its site is lost, each would
+// hold a request that TCP retransmits every second, and all of those would arrive within the second of the site's return.
+// So the links to one site share what they observe. See journal/decisions/silent-sites.md.
+const (
+	// minSiteSilence is the shortest time after which unanswered requests make a site silent. A remote site gets twice the time of a vote.
+	minSiteSilence = 50 * time.Millisecond
+	// SiteProbeInterval bounds the rate of probes to one silent site.
+	SiteProbeInterval = time.Second
+	// MaxRedialSpread bounds the time over which a client spreads its handshakes with a site that has returned.
+	MaxRedialSpread = 20 * time.Second
+)
+
+// site is what the vote links to the owners of one site have observed since the last frame on any of them.
+type site struct {
+	// firstAsked is the owner that got the first request, at firstAskedAt.
+	firstAsked   *owner
+	firstAskedAt time.Time
+	// silentAt is zero until a second owner has been asked, because one owner may fail alone.
+	silentAt time.Time
+	// skippedAt is the last time at which a group did without the site.
+	skippedAt   time.Time
+	probe       *Link
+	nextProbeAt time.Time
+}
+
+// getOrAddSite returns nil for topology.NoSite.
+func (p *Pool) getOrAddSite(id topology.SiteID) *site {
+	if id != topology.NoSite && p.sites[id] == nil {
+		p.sites[id] = new(site)
+	}
+	return p.sites[id]
+}
+
+// getSite returns nil unless l is the vote link of an owner that has a site.
+func (l *Link) getSite() *site {
+	if l.owner == nil || l.owner.voteLink != l {
+		return nil
+	}
+	return l.owner.site
+}
+
+func (s *site) isSilent(clock *timing.Clock) bool {
+	return s != nil && !s.silentAt.IsZero() && clock.IsDue(s.silentAt)
+}
+
+func (p *Pool) recordSiteRequest(link *Link) {
+	switch s := link.getSite(); {
+	case s == nil:
+	case s.firstAsked == nil:
+		s.firstAsked, s.firstAskedAt = link.owner, p.clock.Now()
+	case s.firstAsked != link.owner && s.silentAt.IsZero():
+		s.silentAt = p.clock.Now().Add(max(minSiteSilence, 2*link.pings.getLateDelay()))
+	}
+}
+
+// RecordSiteAnswer follows a handshake or any frame on link, and ends the silence of its site.
+func (p *Pool) RecordSiteAnswer(link *Link) {
+	s := link.getSite()
+	if s == nil {
+		return
+	}
+	if outage := s.skippedAt.Sub(s.firstAskedAt); !s.skippedAt.IsZero() && outage >= SiteProbeInterval {
+		p.spreadRedials(s, min(outage, MaxRedialSpread))
+	}
+	*s = site{}
+}
+
+// spreadRedials gives each owner of s a random time within spread, before which it is dialed only if a majority needs it.
+// All clients notice a site's restart together, and their handshakes would otherwise delay its recovery and their own calls.
+func (p *Pool) spreadRedials(s *site, spread time.Duration) {
+	for _, g := range p.listGroups() {
+		for slot := range g.owners {
+			if o := &g.owners[slot]; o.site == s {
+				o.deferredUntil = p.clock.Now().Add(time.Duration(p.random.Int64N(int64(spread))))
+			}
+		}
+	}
+}
+
+// IsSkipped reports whether the owner at slot gets only the requests that are needed: its site is silent or its redial is
+// deferred, and a majority of other owners is connected and not silent.
+func (g *Group) IsSkipped(slot int) bool {
+	o, clock := &g.owners[slot], g.pool.clock
+	if !o.site.isSilent(clock) && (o.voteLink.IsOpen() || clock.IsDue(o.deferredUntil)) {
+		return false
+	}
+	availableCount := 0
+	for other := range g.owners {
+		if link := g.GetConnectedLink(other); link != nil && !link.isSilent(clock) && !g.owners[other].site.isSilent(clock) {
+			availableCount++
+		}
+	}
+	return availableCount >= g.Layout.Majority()
+}
+
+// ProbeSilentSites pings or dials one of the owners at slots in each silent site, at most once per SiteProbeInterval.
+func (g *Group) ProbeSilentSites(slots quorum.Slots) {
+	p := g.pool
+	for slot := range slots.All() {
+		o := &g.owners[slot]
+		hasRequest := o.voteLink.IsOpen() && o.voteLink.openCount > 0 // Its answer would end the silence too.
+		if s := o.site; s.isSilent(p.clock) && p.clock.IsDue(s.nextProbeAt) && !hasRequest {
+			s.nextProbeAt, s.probe = p.clock.Now().Add(SiteProbeInterval), g.OpenVoteLink(slot, true)
+			if s.probe != nil && s.probe.isConnected {
+				p.environment.Send(s.probe, pingFrame)
+			}
+		}
+	}
+}
+
+// recordSiteClose allows the next probe at once if the last one has found its connection lost, as after a restart.
+func (l *Link) recordSiteClose() {
+	if s := l.getSite(); s != nil && s.probe == l && l.isConnected {
+		s.nextProbeAt = time.Time{}
+	}
+}
