@@ -115,13 +115,13 @@ func describeVerifier(v *protocol.Verifier) *qcmeshv1.GetStatusResponse {
 		MinNextEpochId:       v.Log.Entries.GetMinNextEpochID(),
 		SplitView:            v.Log.GetSplitView() != nil,
 		PendingEvidenceCount: uint32(pendingCount),
-		HasPendingTransfer:   v.Coordinator.HasPendingTransfer(),
+		HasPendingTransfer:   v.Coordinator.Transfers.HasPendingTransfer(),
 		StoredEvidenceCount:  uint32(storedCount),
 		AwaitedGroups:        listAwaitedGroups(v),
 		Observations:         listObservations(v),
 		KeyRevocations:       listKeyRevocations(v),
 		AddressBookVersion:   v.Log.Members.GetAddressBook().Version,
-		RestoreId:            max(recovery.RestoreID, v.Registry.GetRestoreID(v.Group)),
+		RestoreId:            max(recovery.RestoreID, v.Registry.Groups.GetRestoreID(v.Group)),
 	}
 }
 
