@@ -189,7 +189,7 @@ func (v *Verifier) handleVerifiedMessage(from host.Peer, encoded wire.Encoded) {
 	if v.Log.DeferMessage(from, message, encoded, v.handleMessage) {
 		return
 	}
-	v.Voter.RecordPeerMessage(from.Node)
+	v.Voter.HandlePeerMessage(from, message)
 	v.Coordinator.Handle(from, message)
 	v.Replica.Handle(from, message)
 	v.Recovery.Handle(from, message)

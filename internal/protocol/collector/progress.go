@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector/linkpool"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector/timing"
@@ -44,8 +45,18 @@ func (c *Collector) extendAttempt(a *attempt) {
 // awaited owner may never answer, so a majority may need them. It also replaces stalled links, because
 // TCP's backoff can outlast a partition by many seconds.
 func (c *Collector) askUnreachedOwners(a *attempt) {
+	var probed quorum.Slots
 	for slot := range a.group.Layout.Replicas {
+		// A busy mesh has many overdue calls, so a lost site gets at most a probe from one that lacks votes.
+		isSkipped := a.awaited[slot] == nil && a.voted.Count() < a.group.Layout.Majority() && a.group.IsSkipped(slot)
+		if isSkipped && !c.clock.IsDue(a.optional.sentAt.Add(maxSkipTime)) {
+			continue
+		}
 		a.group.CloseIfFailed(slot, a.isCongested && a.voted != 0)
+		if isSkipped && a.group.IsSiteSilent(slot) {
+			probed |= bitset.Only(slot)
+			continue
+		}
 		if link := a.awaited[slot]; link != nil && !link.IsOpen() {
 			a.awaited[slot] = nil
 			a.disconnected |= bitset.Only(slot)
@@ -55,6 +66,7 @@ func (c *Collector) askUnreachedOwners(a *attempt) {
 			c.askOwners(a, bitset.Only(slot), c.clock.IsDue(a.group.GetDialedAt(slot).Add(progressCheckInterval)))
 		}
 	}
+	a.group.ProbeSilentSites(probed)
 }
 
 // reviewSkippedOwners considers the owners that a has not asked, and that the sender of vote has lately heard. It asks

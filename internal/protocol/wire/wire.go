@@ -78,6 +78,7 @@ const (
 	kindExportReply
 	kindRangeRead
 	kindRangeReply
+	kindPing
 )
 
 var constructors = [...]func() Message{
@@ -129,6 +130,7 @@ var constructors = [...]func() Message{
 	kindExportReply:        construct[ExportReply],
 	kindRangeRead:          construct[RangeRead],
 	kindRangeReply:         construct[RangeReply],
+	kindPing:               construct[Ping],
 }
 
 func construct[T any, P interface {

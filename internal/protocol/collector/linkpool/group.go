@@ -78,9 +78,9 @@ func (g *Group) CloseIfFailed(slot int, isCongested bool) {
 // nil if the owner lags by MaxLag requests or, unless isNeeded is set, has failed recently, is silent or IsSkipped.
 // All requests on a silent link would reach the owner together, at the end of its pause or partition.
 func (g *Group) OpenVoteLink(slot int, isNeeded bool) *Link {
-	if o := &g.owners[slot]; !isNeeded && g.IsSkipped(slot) {
-		if o.site.isSilent(g.pool.clock) {
-			o.site.skippedAt = g.pool.clock.Now()
+	if !isNeeded && g.IsSkipped(slot) {
+		if g.IsSiteSilent(slot) {
+			g.owners[slot].site.skippedAt = g.pool.clock.Now()
 		}
 		return nil
 	}

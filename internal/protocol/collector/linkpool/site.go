@@ -3,6 +3,7 @@ package linkpool
 import (
 	"time"
 
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector/timing"
@@ -29,7 +30,6 @@ type site struct {
 	silentAt time.Time
 	// skippedAt is the last time at which a group did without the site.
 	skippedAt   time.Time
-	probe       *Link
 	nextProbeAt time.Time
 }
 
@@ -51,6 +51,12 @@ func (l *Link) getSite() *site {
 
 func (s *site) isSilent(clock *timing.Clock) bool {
 	return s != nil && !s.silentAt.IsZero() && clock.IsDue(s.silentAt)
+}
+
+// wasSilentBefore reports whether s was silent while other still answered. A queue
+// near the client makes every site silent, and must not cause requests to one that is lost.
+func (s *site) wasSilentBefore(other *site) bool {
+	return s != nil && !s.silentAt.IsZero() && s.silentAt.Add(SiteProbeInterval).Before(other.firstAskedAt)
 }
 
 func (p *Pool) recordSiteRequest(link *Link) {
@@ -87,40 +93,47 @@ func (p *Pool) spreadRedials(s *site, spread time.Duration) {
 	}
 }
 
-// IsSkipped reports whether the owner at slot gets only the requests that are needed: its site is silent or its redial is
-// deferred, and a majority of other owners is connected and not silent.
+// IsSkipped reports whether the owner at slot gets only the requests that are needed: its site is silent or its
+// redial is deferred, and the links to other owners are enough for a majority.
 func (g *Group) IsSkipped(slot int) bool {
 	o, clock := &g.owners[slot], g.pool.clock
-	if !o.site.isSilent(clock) && (o.voteLink.IsOpen() || clock.IsDue(o.deferredUntil)) {
+	if !g.IsSiteSilent(slot) && (o.voteLink.IsOpen() || clock.IsDue(o.deferredUntil)) {
 		return false
 	}
-	availableCount := 0
-	for other := range g.owners {
-		if link := g.GetConnectedLink(other); link != nil && !link.isSilent(clock) && !g.owners[other].site.isSilent(clock) {
-			availableCount++
+	usableCount := 0
+	for index := range g.owners {
+		if link := g.owners[index].voteLink; link.IsOpen() && !link.isSilent(clock) && (!g.IsSiteSilent(index) || o.site.wasSilentBefore(g.owners[index].site)) {
+			usableCount++
 		}
 	}
-	return availableCount >= g.Layout.Majority()
+	return usableCount >= g.Layout.Majority()
 }
 
-// ProbeSilentSites pings or dials one of the owners at slots in each silent site, at most once per SiteProbeInterval.
+// IsSiteSilent reports whether two owners in the site of the one at slot have left requests unanswered, and no other has answered since.
+func (g *Group) IsSiteSilent(slot int) bool { return g.owners[slot].site.isSilent(g.pool.clock) }
+
+// ProbeSilentSites pings or dials those of the owners at slots whose site is silent. A site gets that once per SiteProbeInterval.
 func (g *Group) ProbeSilentSites(slots quorum.Slots) {
 	p := g.pool
 	for slot := range slots.All() {
-		o := &g.owners[slot]
-		hasRequest := o.voteLink.IsOpen() && o.voteLink.openCount > 0 // Its answer would end the silence too.
-		if s := o.site; s.isSilent(p.clock) && p.clock.IsDue(s.nextProbeAt) && !hasRequest {
-			s.nextProbeAt, s.probe = p.clock.Now().Add(SiteProbeInterval), g.OpenVoteLink(slot, true)
-			if s.probe != nil && s.probe.isConnected {
-				p.environment.Send(s.probe, pingFrame)
+		if !g.IsSiteSilent(slot) || !p.clock.IsDue(g.owners[slot].site.nextProbeAt) {
+			slots &^= bitset.Only(slot)
+		}
+	}
+	for slot := range slots.All() {
+		// A link with an open request needs no ping, because the answer would end the silence too.
+		if link := g.OpenVoteLink(slot, true); link != nil && link.openCount == 0 {
+			g.owners[slot].site.nextProbeAt = p.clock.Now().Add(SiteProbeInterval)
+			if link.isConnected {
+				p.environment.Send(link, pingFrame)
 			}
 		}
 	}
 }
 
-// recordSiteClose allows the next probe at once if the last one has found its connection lost, as after a restart.
+// recordSiteClose allows the next probe at once if l was connected. After a restart, most probes only find their connections lost.
 func (l *Link) recordSiteClose() {
-	if s := l.getSite(); s != nil && s.probe == l && l.isConnected {
+	if s := l.getSite(); s != nil && l.isConnected {
 		s.nextProbeAt = time.Time{}
 	}
 }
