@@ -58,11 +58,14 @@ func (m *mesh) signAddressBook() authority.Signed {
 	return addressBookCache.getValue(string(codec.Append(nil, book)), func() authority.Signed { return meshAuthority.Sign(book) })
 }
 
-func (m *mesh) placeAllNodes() {
+func (m *mesh) placeAllNodes(hasSites bool) {
 	m.addressBook.Nodes = make([]topology.Address, len(m.nodes))
 	ids := make([]topology.NodeID, len(m.nodes))
 	for index, n := range m.nodes {
 		ids[index], m.addressBook.Nodes[index].Keys.Hash = n.id, hashKey(n.id, 0, false)
+		if hasSites {
+			m.addressBook.Nodes[index].Site = fmt.Sprint("site-", m.layout.Slot(n.id)/2)
+		}
 	}
 	m.placeNodes(ids...)
 }

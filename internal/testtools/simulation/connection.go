@@ -76,6 +76,7 @@ func (n *node) getHostName() string { return n.id.String() }
 func (s *service) Open(link *collector.Link) {
 	c := &connection{service: s, link: link}
 	link.Connection, s.connections = c, append(s.connections, c)
+	s.dialCount++
 	address := link.Endpoint
 	for _, n := range s.mesh.nodes {
 		if address == n.getHostName() {
@@ -232,6 +233,9 @@ func (c *connection) sendReply(message clientwire.Message) {
 	c.service.mesh.markIf(declinedVote, isAbstention && abstention.IsDeclined)
 	if vote, isVote := message.(*clientwire.Vote); isVote && c.service.isDeclined && c.service.isPaced() {
 		vote.Load = clientwire.Load{QueueTime: 50 * time.Millisecond, FairGap: 10 * time.Millisecond, IsHeavy: true}
+	}
+	if vote, isVote := message.(*clientwire.Vote); isVote {
+		c.service.reportedSilent |= vote.SilentPeers
 	}
 	frame := clientwire.Append(&c.coder, nil, message)
 	c.pushReply(frame, func() { c.service.observeReply(c.node, decodeFrame(frame)) })

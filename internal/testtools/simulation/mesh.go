@@ -75,6 +75,8 @@ type meshConfig struct {
 	hasUndeclaredAnchors bool
 	// hasImports makes every log long enough for an empty disk to import it.
 	hasImports bool
+	// hasSites gives the address book a site for each two slots of all groups.
+	hasSites bool
 }
 
 // conditions are the background behaviour of the network, disks and processors.
@@ -153,7 +155,7 @@ func newMesh(config meshConfig, random *rand.Rand, trace io.Writer) *mesh {
 	for id := range topology.NodeID(config.replicas * config.groupCount) {
 		m.nodes = append(m.nodes, &node{mesh: m, id: id, group: m.layout.Group(id)})
 	}
-	m.placeAllNodes()
+	m.placeAllNodes(config.hasSites)
 	for _, n := range m.nodes {
 		n.current = n.addDisk(image{})
 		n.start()

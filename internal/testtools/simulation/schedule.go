@@ -33,6 +33,7 @@ func RunSchedule(seed uint64, replicas int, trace io.Writer) Outcome {
 	if config.groupCount > 1 && random.IntN(8) == 0 {
 		config.addedGroupCount = 1
 	}
+	config.hasSites = seed%4 == 0
 	m := newMesh(config, random, trace)
 	m.logf("%+v", config)
 	err := catchViolation(m.runSchedule)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector"
@@ -36,6 +37,9 @@ type service struct {
 
 	openCalls   []*call
 	connections []*connection
+	dialCount   int
+	// reportedSilent is the union of the SilentPeers of the votes that were sent to the service.
+	reportedSilent quorum.Slots
 	// cuts has the partitions that stall this service's connections.
 	cuts []*cut
 	// segmentLossRate is the share of frames that need a retransmission.
