@@ -218,6 +218,11 @@ func TestHandshakesWithARestartedSiteAreSpread(t *testing.T) {
 	resetOldLink(queued[0].link)
 	resetOldLink(queued[1].link)
 	runCall()
+	for _, sent := range h.takeThirdSitePings() {
+		resetOldLink(h.pool.GetGroup(topology.GroupID(sent.Node / 6)).GetConnectedLink(int(sent.Node % 6)))
+	}
+	h.callCount-- // The next call goes to the same group.
+	runCall()
 	require.Equal(t, "the number of probes that dial", len(h.links), 2)
 	h.requireNoError(h.HandleConnect(h.links[0], h.links[0].Node, 0))
 	for range siteGroupCount {

@@ -14,7 +14,7 @@ import (
 )
 
 // Protocol is the ALPN name of this version of the peer protocol.
-const Protocol = "qcmesh-peer/9"
+const Protocol = "qcmesh-peer/10"
 
 // Message is one of this package's message types.
 type Message interface {

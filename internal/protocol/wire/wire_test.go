@@ -100,7 +100,7 @@ func TestDecodeRejectsTruncatedAndUnknownMessages(t *testing.T) {
 }
 
 func TestEncodingChangesOnlyWithProtocolVersion(t *testing.T) {
-	const expected = "qcmesh-peer/9 e8b629fe11db287b3bb796871b5db129"
+	const expected = "qcmesh-peer/10 f4f36245e604b4cb1cb89cc2ff67fe33"
 	hash := sha256.New()
 	for _, message := range buildSamples() {
 		hash.Write(encodeMessage(message))

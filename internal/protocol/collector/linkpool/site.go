@@ -121,9 +121,10 @@ func (g *Group) ProbeSilentSites(slots quorum.Slots) {
 		}
 	}
 	for slot := range slots.All() {
+		s := g.owners[slot].site // A dial may change it.
 		// A link with an open request needs no ping, because the answer would end the silence too.
 		if link := g.OpenVoteLink(slot, true); link != nil && link.openCount == 0 {
-			g.owners[slot].site.nextProbeAt = p.clock.Now().Add(SiteProbeInterval)
+			s.nextProbeAt = p.clock.Now().Add(SiteProbeInterval)
 			if link.isConnected {
 				p.environment.Send(link, pingFrame)
 			}
