@@ -234,8 +234,8 @@ func (c *connection) sendReply(message clientwire.Message) {
 	if vote, isVote := message.(*clientwire.Vote); isVote && c.service.isDeclined && c.service.isPaced() {
 		vote.Load = clientwire.Load{QueueTime: 50 * time.Millisecond, FairGap: 10 * time.Millisecond, IsHeavy: true}
 	}
-	if vote, isVote := message.(*clientwire.Vote); isVote {
-		c.service.reportedSilent |= vote.SilentPeers
+	if vote, isVote := message.(*clientwire.Vote); isVote && !slices.Contains(c.service.reportedSilent, vote.SilentPeers) {
+		c.service.reportedSilent = append(c.service.reportedSilent, vote.SilentPeers)
 	}
 	frame := clientwire.Append(&c.coder, nil, message)
 	c.pushReply(frame, func() { c.service.observeReply(c.node, decodeFrame(frame)) })

@@ -38,8 +38,8 @@ type service struct {
 	openCalls   []*call
 	connections []*connection
 	dialCount   int
-	// reportedSilent is the union of the SilentPeers of the votes that were sent to the service.
-	reportedSilent quorum.Slots
+	// reportedSilent has the distinct SilentPeers of the votes that were sent to the service.
+	reportedSilent []quorum.Slots
 	// cuts has the partitions that stall this service's connections.
 	cuts []*cut
 	// segmentLossRate is the share of frames that need a retransmission.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -11,9 +12,9 @@ import (
 // Its groups have witnesses, so an owner reports to only one peer at a time.
 var threeSiteMesh = meshConfig{replicas: 6, groupCount: 2, hasSites: true}
 
-// collectSilentPeers has client submit to the scenario's group for duration, and returns the union of the votes' SilentPeers.
-func (s *scenario) collectSilentPeers(client *service, gap, duration time.Duration) quorum.Slots {
-	client.reportedSilent = 0
+// collectSilentPeers has client submit to the scenario's group for duration, and returns the distinct SilentPeers of the votes.
+func (s *scenario) collectSilentPeers(client *service, gap, duration time.Duration) []quorum.Slots {
+	client.reportedSilent = nil
 	for range duration / gap {
 		submitted := client.submitOnce(s.moveToUnusedRound(certificateX))
 		s.runFor(gap)
@@ -26,13 +27,14 @@ func TestVotesNameExactlyThePeersThatAreLost(t *testing.T) {
 	runConfiguredScenario(t, threeSiteMesh, func(s *scenario) {
 		client, owners := s.addConnectedService(serviceConfig{}), s.getKeyOwners()
 		for _, gap := range []time.Duration{shortWait, longWait} {
-			if silent := s.collectSilentPeers(client, gap, 3*time.Second); silent != 0 {
+			if silent := s.collectSilentPeers(client, gap, 3*time.Second); !slices.Equal(silent, []quorum.Slots{0}) {
 				reportViolation("progress", "votes %v apart in a healthy mesh name the slots %06b as silent, expected none", gap, silent)
 			}
 		}
 		owners[4].crash()
 		owners[5].crash()
-		if silent := s.collectSilentPeers(client, shortWait, 500*time.Millisecond); silent != 0b110000 {
+		s.collectSilentPeers(client, shortWait, 500*time.Millisecond)
+		if silent := s.collectSilentPeers(client, shortWait, 3*time.Second); !slices.Equal(silent, []quorum.Slots{0b110000}) {
 			reportViolation("progress", "votes name the slots %06b as silent, expected 110000", silent)
 		}
 		owners[4].start()

@@ -140,7 +140,7 @@ func (p *Pool) closeLink(link *Link, cause error) {
 
 func (p *Pool) markClosed(link *Link, cause error) {
 	link.isClosed = true
-	link.recordSiteClose()
+	p.recordSiteClose(link, cause)
 	if link.owner == nil {
 		delete(p.endpointLinks, link.Address)
 	} else if !errors.Is(cause, errOutdated) {

@@ -1,6 +1,8 @@
 package linkpool
 
 import (
+	"errors"
+	"syscall"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
@@ -31,6 +33,8 @@ type site struct {
 	// skippedAt is the last time at which a group did without the site.
 	skippedAt   time.Time
 	nextProbeAt time.Time
+	// returnedAt is the end of the last outage. It outlasts an answer.
+	returnedAt time.Time
 }
 
 // getOrAddSite returns nil for topology.NoSite.
@@ -77,8 +81,9 @@ func (p *Pool) RecordSiteAnswer(link *Link) {
 	}
 	if outage := s.skippedAt.Sub(s.firstAskedAt); !s.skippedAt.IsZero() && outage >= SiteProbeInterval {
 		p.spreadRedials(s, min(outage, MaxRedialSpread))
+		s.returnedAt = p.clock.Now()
 	}
-	*s = site{}
+	*s = site{returnedAt: s.returnedAt}
 }
 
 // spreadRedials gives each owner of s a random time within spread, before which it is dialed only if a majority needs it.
@@ -132,9 +137,13 @@ func (g *Group) ProbeSilentSites(slots quorum.Slots) {
 	}
 }
 
-// recordSiteClose allows the next probe at once if l was connected. After a restart, most probes only find their connections lost.
-func (l *Link) recordSiteClose() {
-	if s := l.getSite(); s != nil && l.isConnected {
-		s.nextProbeAt = time.Time{}
+// recordSiteClose handles the connections that a site has lost in a restart, each of which is reset at its next packet.
+func (p *Pool) recordSiteClose(link *Link, cause error) {
+	switch s := link.getSite(); {
+	case s == nil || !link.isConnected:
+	case s.isSilent(p.clock):
+		s.nextProbeAt = time.Time{} // The next probe may find an owner to dial.
+	case errors.Is(cause, syscall.ECONNRESET) && link.connectedAt.Before(s.returnedAt):
+		p.RecordSiteAnswer(link)
 	}
 }
