@@ -14,7 +14,7 @@ import (
 )
 
 // Protocol is the ALPN name of this version of the peer protocol.
-const Protocol = "qcmesh-peer/9"
+const Protocol = "qcmesh-peer/10"
 
 // Message is one of this package's message types.
 type Message interface {
@@ -78,6 +78,7 @@ const (
 	kindExportReply
 	kindRangeRead
 	kindRangeReply
+	kindPing
 )
 
 var constructors = [...]func() Message{
@@ -129,6 +130,7 @@ var constructors = [...]func() Message{
 	kindExportReply:        construct[ExportReply],
 	kindRangeRead:          construct[RangeRead],
 	kindRangeReply:         construct[RangeReply],
+	kindPing:               construct[Ping],
 }
 
 func construct[T any, P interface {
