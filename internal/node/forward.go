@@ -38,7 +38,7 @@ func (v *verification) Redirect(group topology.GroupID, arrival time.Time) {
 	log := s.loop.GetVerifier().Log
 	if book := log.Members.GetAddressBook(); book != f.addressBook || log.Members.CountPeerRevocations() != f.peerRevocationCount {
 		f.addressBook, f.peerRevocationCount = book, log.Members.CountPeerRevocations()
-		f.directory.SetNodes(book.Version, voter.ListKnownNodes(log, book.ListMembers()))
+		voter.FillDirectory(f.directory, log)
 	}
 	account := s.policy.GetAccount(v.Client)
 	if !account.Acquire(admission.Forwards, 1) {

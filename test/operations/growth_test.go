@@ -158,3 +158,18 @@ func TestRotationFromBeforeTheGrowthKeepsSixOwners(t *testing.T) {
 	meshtest.RunCommand(t, exitSuccess, "--directory", oldAdmin, "status").RequireText("6/6", "step 2 of 9")
 	meshtest.RunCommand(t, exitSuccess, "--directory", oldAdmin, "topology", "grow")
 }
+
+func TestGrowthRenewsTheLocalClientIdentities(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartGrowableMesh(t, 1, 1)
+	mesh.BeginGrowth()
+	mesh.FinishGrowth()
+	mesh.RunCommand(exitSuccess, "topology", "grow").RequireText("qcmesh identity renew", "only two lying owners")
+	for _, directory := range []string{meshdirectory.GetClientDirectory(mesh.Directory), meshdirectory.GetAdminDirectory(mesh.Directory)} {
+		identity, err := credentials.LoadCredentials(directory)
+		require.NoError(t, err)
+		layout, err := credentials.GetLayout(identity.GetLeaf())
+		require.NoError(t, err)
+		require.Equal(t, "certified layout of "+directory, layout, topology.GrownLayout)
+	}
+}

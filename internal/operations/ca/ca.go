@@ -41,7 +41,7 @@ var ErrExternal = errors.New("the mesh uses an external CA, so certificates need
 type Profile struct {
 	// Replicas is the group size that node certificates state, or 0 for none.
 	Replicas int
-	// AddedOwnerCount of those were added after the mesh's creation.
+	// AddedOwnerCount of those were added after the mesh's creation. Unless it is 0, the other certificates state both too.
 	AddedOwnerCount int
 	MeshURI         string
 	// ExtraHosts are names, such as a load balancer's, for which every node's certificate is valid.
@@ -139,7 +139,7 @@ func (ca *CA) WithValidity(validity time.Duration) *CA {
 	return &copied
 }
 
-// WithLayout returns a copy of ca that states the group size in each node's certificate.
+// WithLayout returns a copy of ca that states the group size in each node's certificate, and after a growth in every certificate.
 func (ca *CA) WithLayout(layout topology.Layout) *CA {
 	copied := *ca
 	copied.Replicas, copied.AddedOwnerCount = layout.Replicas, layout.CountAddedOwners()
@@ -172,12 +172,13 @@ func (ca *CA) buildTemplate(subject credentials.Identity, hosts []string) *x509.
 	}
 	if subject.Role == credentials.RoleNode {
 		hosts = slices.Concat(hosts, ca.ExtraHosts)
-		if ca.Replicas != 0 {
-			template.URIs = append(template.URIs, credentials.BuildURI(credentials.FormatReplicasURI(ca.Replicas), ""))
-		}
-		if ca.AddedOwnerCount != 0 {
-			template.URIs = append(template.URIs, credentials.BuildURI(credentials.FormatAddedOwnersURI(ca.AddedOwnerCount), ""))
-		}
+	}
+	// A node can present its certificate from before a growth, so a client needs the new size in its own.
+	if ca.Replicas != 0 && (subject.Role == credentials.RoleNode || ca.AddedOwnerCount != 0) {
+		template.URIs = append(template.URIs, credentials.BuildURI(credentials.FormatReplicasURI(ca.Replicas), ""))
+	}
+	if ca.AddedOwnerCount != 0 {
+		template.URIs = append(template.URIs, credentials.BuildURI(credentials.FormatAddedOwnersURI(ca.AddedOwnerCount), ""))
 	}
 	for _, host := range hosts {
 		host = strings.TrimSuffix(host, ".") // X.509 has no absolute names

@@ -135,12 +135,16 @@ func (a *Manager) certifyGrowth() error {
 
 func (a *Manager) describeGrowth() *Growth {
 	result := &Growth{Replicas: a.Layout.Replicas, Nodes: a.describeNodes(a.Mesh.ListAddedOwners()), Warnings: a.Mesh.ListPlacementWarnings()}
-	const purpose = "until then, three stolen node keys can sign a receipt"
+	renewal := "`qcmesh identity renew`"
 	if a.Mesh.CA.IsExternal() {
-		result.Warnings = append(result.Warnings, "renew the nodes' certificates with `qcmesh identity request` and `install`, so that they state six owners; "+purpose)
+		renewal = "`qcmesh identity request` and `install`"
+		result.Warnings = append(result.Warnings, "renew the nodes' certificates with "+renewal+", so that they state six owners")
 	} else if !a.Mesh.HasLoopbackAnchors() {
-		result.Warnings = append(result.Warnings, "copy each node's renewed cert.pem to its host, which needs no restart; "+purpose)
+		result.Warnings = append(result.Warnings, "copy each node's renewed cert.pem to its host, which needs no restart")
 	}
+	result.Warnings = append(result.Warnings,
+		"give each client and gateway a certificate that states six owners, with "+renewal+"; one that starts with an earlier certificate tolerates only two lying owners",
+		"check new receipts with `qcmesh receipt verify --replicas 6`; three stolen node keys can sign a receipt of five with their earlier certificates")
 	return result
 }
 

@@ -74,12 +74,11 @@ func (m *Mesh) AdvanceGrowth() error {
 	return m.LoadCA()
 }
 
-// ListOutdatedCertificates returns the local node directories whose certificates do not state the added owner.
+// ListOutdatedCertificates returns those of ListIdentityDirectories whose certificates do not state the added owner.
 func (m *Mesh) ListOutdatedCertificates() (directories []string, err error) {
-	for id, address := range m.AddressBook.All() {
-		directory := config.GetNodeDirectory(m.Directory, id)
+	for _, directory := range m.ListIdentityDirectories() {
 		path := filepath.Join(directory, credentials.CertificateFile)
-		if address.IsRetired() || !atomicfile.IsPresent(path) {
+		if !atomicfile.IsPresent(path) {
 			continue
 		}
 		leaf, err := credentials.ReadLeaf(path)

@@ -71,6 +71,37 @@ func TestClientOfFiveCountsNoThreeVotesOfSix(t *testing.T) {
 	})
 }
 
+// addLiarsOfFive has three initial owners of a grown group endorse everything as three of five, with their earlier certificates.
+// The other three are down, so no certificate or vote reveals the growth.
+func (s *scenario) addLiarsOfFive() (forgery submission) {
+	s.growGroups()
+	owners := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n.group != s.checker.findEpoch(scenarioKey).Stripes.Locate(scenarioKey) })
+	s.liars = &liars{mesh: s.mesh, nodes: owners[:3], lies: falseVotes}
+	for _, n := range owners[3:] {
+		n.crash()
+	}
+	return submission{key: scenarioKey, digest: certificateX.digest, forged: certificateX.valid}
+}
+
+func TestThreeLiarsOfSixDeceiveNoClientWithARenewedCertificate(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		forgery := s.addLiarsOfFive()
+		for _, configured := range []int{0, 5, 6} {
+			client := s.addService(serviceConfig{configuredReplicas: configured, seeds: s.liars.nodes})
+			client.directory.GroupSize.ConfirmGrowth()
+			s.expectVerdict(client.submitOnce(forgery), certificate.VerdictHold)
+		}
+	})
+}
+
+func TestThreeLiarsOfSixDeceiveNoForwardingVerifier(t *testing.T) {
+	runScenario(t, 5, 2, func(s *scenario) {
+		forgery := s.addLiarsOfFive()
+		index := slices.IndexFunc(s.nodes, func(n *node) bool { return n.group != s.liars.nodes[0].group })
+		s.expectVerdict(s.nodes[index].getProcess().serve(forgery, func(*call) {}), certificate.VerdictHold)
+	})
+}
+
 func TestClientFollowsTheGrowthWithoutARestart(t *testing.T) {
 	runScenario(t, 5, 1, func(s *scenario) {
 		for _, config := range []serviceConfig{{configuredReplicas: 5}, {learnsReplicas: true}, {asksForReceipts: true}, {isCoordinated: true}} {

@@ -184,8 +184,8 @@ func (p *process) forward(c *call, group topology.GroupID, arrival time.Time) {
 		p.forwarder = m.startService("the forwarder of "+p.String(), collector.NewDirectory(nil, m.genesis.Replicas), false)
 		p.forwarder.host, p.forwarder.clockBase = p, p.clockBase
 	}
-	f, book := p.forwarder, p.verifier.Log.Members.GetAddressBook()
-	f.directory.SetNodes(book.Version, voter.ListKnownNodes(p.verifier.Log, book.ListMembers()))
+	f := p.forwarder
+	voter.FillDirectory(f.directory, p.verifier.Log)
 	c.decider = f
 	deadline := arrival.Add(collector.AttemptTimeout)
 	if deadline.Before(f.getTime()) {

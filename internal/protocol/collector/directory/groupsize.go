@@ -82,12 +82,28 @@ func (s *GroupSize) AddCertified(node topology.NodeID, layout topology.Layout) e
 	if err := s.checkReplicas(replicas, "the certificate of "+node.String()+" states"); err != nil {
 		return err
 	}
+	s.adoptLayout(layout)
+	return nil
+}
+
+// adoptLayout needs mutex.
+func (s *GroupSize) adoptLayout(layout topology.Layout) {
 	s.isCertified = true
-	s.confirmed.Store(int64(replicas))
 	if layout.HasAddedOwner {
 		s.hasAddedOwner.Store(true)
 	}
-	return nil
+	s.confirmed.Store(int64(layout.CountInitialOwners()))
+}
+
+// ConfirmGrowth takes the growth from a source that no other node controls: the client's own certificate, or a verifier's address book.
+// Node certificates from before the growth stay valid, so until then three liars could pass for a majority of five.
+func (s *GroupSize) ConfirmGrowth() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.configured == topology.GrownLayout.Replicas {
+		s.configured = topology.GrowableReplicas
+	}
+	s.adoptLayout(topology.GrownLayout)
 }
 
 // CheckReported checks the size in a lookup reply of node. After an error the reply must not be used.

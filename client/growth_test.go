@@ -1,0 +1,68 @@
+package client_test
+
+import (
+	"crypto/tls"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/client"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
+)
+
+// growAdminDirectory returns a copy of the admin directory of mesh that counts six owners, of which no node knows.
+func growAdminDirectory(t *testing.T, mesh *meshtest.Mesh) *meshdirectory.Mesh {
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(meshdirectory.GetAdminDirectory(directory), os.DirFS(meshdirectory.GetAdminDirectory(mesh.Directory))))
+	grown, err := meshdirectory.LoadMesh(directory)
+	require.NoError(t, err)
+	require.NoError(t, grown.BeginGrowth(nil))
+	require.NoError(t, grown.AdvanceGrowth())
+	return grown
+}
+
+// To a client, three owners that have missed the growth look like three liars that present their earlier certificates.
+func TestIdentityFromAfterTheGrowthCountsNoThreeOfFive(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartGrowableMesh(t, 1, 1)
+	signed, grown := meshtest.SignFirst(mesh.RegisterCommittee("payments"), 0), growAdminDirectory(t, mesh)
+	issued, renewed := filepath.Join(t.TempDir(), "issued"), filepath.Join(t.TempDir(), "renewed")
+	require.NoError(t, grown.IssueClient(issued, "bank"))
+	require.NoError(t, os.CopyFS(renewed, os.DirFS(meshdirectory.GetClientDirectory(mesh.Directory))))
+	_, err := grown.CA.Renew(renewed)
+	require.NoError(t, err)
+
+	configs := map[string]client.Config{}
+	for name, directory := range map[string]string{"issued": issued, "renewed": renewed} {
+		configs[name], err = client.LoadConfig(directory)
+		require.NoError(t, err)
+	}
+	keyPair, err := tls.LoadX509KeyPair(filepath.Join(issued, "cert.pem"), filepath.Join(issued, "key.pem"))
+	require.NoError(t, err)
+	ownTLS := &tls.Config{Certificates: []tls.Certificate{keyPair}, RootCAs: configs["issued"].TLS.RootCAs}
+	configs["own TLS configuration"] = client.Config{Endpoints: configs["issued"].Endpoints, Replicas: 6, TLS: ownTLS}
+	openClient := func(config client.Config) *client.Client {
+		verifier, err := client.New(config)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = verifier.Close() })
+		return verifier
+	}
+
+	mesh.KillNodes(4)
+	for _, config := range configs {
+		requireAcceptance(t, openClient(config), signed) // Four of five are four of six.
+	}
+	mesh.KillNodes(3)
+	mesh.RequireReason(signed, certificate.ReasonQuorumMet) // The earlier identity counts three of five.
+	for name, config := range configs {
+		isAccepted := make(chan bool, 1)
+		openClient(config).SubmitOnce(signed, time.Now().Add(meshtest.Timeout), func(result *certificate.Result, err error) {
+			isAccepted <- err == nil && result.Verdict == certificate.VerdictAccept
+		})
+		require.Equal(t, "acceptance by three owners with the configuration "+name, <-isAccepted, false)
+	}
+}
