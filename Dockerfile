@@ -1,4 +1,4 @@
-# docs/deployment.md shows how to run a node from this image.
+# docs/operations.md shows how to run a node from this image.
 FROM golang:1.26 AS build
 WORKDIR /source
 COPY go.mod go.sum ./

@@ -8,7 +8,7 @@ groups:
         expr: max by (job) (qcmesh_evidence_stored) > min_over_time(max by (job) (max_over_time(qcmesh_evidence_stored[5m]))[1h:1m])
         labels: {severity: critical}
         annotations:
-          summary: A signer was quarantined in the last hour. Follow docs/equivocation.md.
+          summary: A signer was quarantined in the last hour. Follow "After an equivocation" in docs/operations.md.
 
       - alert: QcmeshQuorumLost
         expr: sum by (job) (increase(qcmesh_verdicts_total{reason="quorum_lost"}[1h]) + ignoring (verdict) increase(qcmesh_votes_total{reason="quorum_lost"}[1h])) > 0
@@ -158,4 +158,4 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: Prometheus monitors no node of a mesh. Write targets.json again, as docs/monitoring.md shows.
+          summary: Prometheus monitors no node of a mesh. Write targets.json again, as docs/operations.md shows.

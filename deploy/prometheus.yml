@@ -1,4 +1,4 @@
-# One Prometheus job per mesh. docs/monitoring.md shows how to write targets.json,
+# One Prometheus job per mesh. docs/operations.md shows how to write targets.json,
 # which gives each node the labels "node", "group" and "site", and gateways.json.
 global:
   scrape_interval: 15s

@@ -59,5 +59,5 @@ func explainHistoryError(err error) error {
 	case errors.Is(err, context.DeadlineExceeded):
 		return fmt.Errorf("%w; another process has held it for %s, so repeat the command once that process has ended", err, historyLockTimeout)
 	}
-	return fmt.Errorf("%w; sign needs an intact, writable history (see --history and docs/signing-history.md)", err)
+	return fmt.Errorf("%w; sign needs an intact, writable history (see --history and docs/integration.md)", err)
 }

@@ -36,3 +36,18 @@ withheld CPU time was not recorded. No real mesh of that size was run.
 On a real mesh of 24 nodes, with 2,033 committees, 4,033 epochs and 20,151 signers, the console had 100 MiB resident, and used 65 and 49 ms of CPU in two idle
 intervals of 12 s. In those the nodes together used 2,284 and 1,833 ms, and 1,849 ms between them with the console paused: its cost is below that noise.
 At 100 new certificates a second and a few re-checks and conflicts, it showed 621 to 741 accepting votes a second.
+
+## Speed at c936f9a7
+
+With simulated statuses of 600 nodes, and 2,000 committees of 20,000 signers 30 levels deep, on four heavily shared AMD EPYC cores. Ranges cover all runs.
+
+| Step | Time |
+|---|--:|
+| Chromium shows the first page | 0.3 to 0.6 s |
+| Chromium shows a table; a graph | 23 to 180 ms; 43 to 420 ms |
+| The server filters a table, or sends the map | under 3 ms |
+| The server describes the ancestor of all signers, or indexes a changed registry | under 0.2 s; under 0.7 s if all signers are entangled |
+
+```sh
+go test ./internal/operations/console -v -run Browser -bench .   # -artifacts keeps screenshots
+```

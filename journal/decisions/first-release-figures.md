@@ -91,7 +91,7 @@ The busy-host column repeats the comparison at 70119e1, with 12 load CPUs, when 
 | AVX2 | 67 to 96 | 52 to 53 |
 | curve25519-voi batch (309020d) | 220 to 230 | 151 to 153 |
 
-The command is `go test -run '^$' -bench VerifyBatch -cpu 1 ./internal/signature/comb`, at 0293d11. [Registry](../../docs/registry.md#cost) has the cost of lineage.
+The command is `go test -run '^$' -bench VerifyBatch -cpu 1 ./internal/signature/comb`, at 0293d11. [The registry's rules](rules-of-the-registry-log.md#cost) has the cost of lineage.
 
 ### Sprays and overload
 

@@ -1,7 +1,7 @@
 # Refilling from one peer's log
 
 An empty disk filled at about 70 MB/s on four shared CPUs, and at 150 to 190 MB/s between machines. Ninety days are about 2.9 TB, so two hours need 400 MB/s.
-[Recovery](../../docs/recovery.md#refilling-an-empty-disk) has the rules and the safety argument.
+[The rules of recovery](rules-of-recovery.md#refilling-an-empty-disk) have the steps and the safety argument.
 
 ## What bounded it
 

@@ -42,7 +42,7 @@ So it was not kept.
 
 **An unwitnessed period.** Group 0's witnesses fail at time T, when the group's machines are imaged. The group must accept, because it decides whatever other groups do. It cannot store that anywhere
 but on its own machines: a mesh of two groups has no others, and the client may exit. After the rollback, every disk is as a power loss of the whole mesh at T would have left it, and
-[that mesh must start without a restore](../../docs/failures.md#whole-mesh-power-loss). A note on the group's disks that the witnesses are down does not help, because the images can precede it.
+[that mesh must start without a restore](../../docs/operations.md#failures). A note on the group's disks that the witnesses are down does not help, because the images can precede it.
 A fix must therefore stop a group whose witnesses are down, or ask for a restore after every power loss.
 
 A group could vote only while its witnesses answer. This was built: an owner served only if three witnesses had answered within 1 s.

@@ -1,4 +1,4 @@
-// Package keys tests the procedures of docs/keys.md on meshes of real processes.
+// Package keys tests the procedures of docs/operations.md on meshes of real processes.
 package keys
 
 import (

@@ -94,7 +94,7 @@ func TestClientOfTheFirstReleaseWithAnAuditorsNameStaysAClient(t *testing.T) {
 	meshtest.RequireEqual(t, "verdict", result.Verdict, certificate.VerdictAccept)
 }
 
-// The test follows "A compromised verifier" in docs/keys.md.
+// The test follows "Revoke a node" in docs/operations.md.
 func TestCompromisedVerifierIsReplaced(t *testing.T) {
 	t.Parallel()
 	mesh, stolenDirectory := meshtest.StartMesh(t, 5), t.TempDir()

@@ -25,7 +25,7 @@ import (
 
 var manualShellBlock = regexp.MustCompile("(?s)```sh\n(.*?)\n *```")
 
-// backupManual runs the shell blocks of docs/backups.md, in a directory whose qcmesh-data is a mesh.
+// backupManual runs the shell blocks of "Backups" in docs/operations.md, in a directory whose qcmesh-data is a mesh.
 type backupManual struct {
 	t         *testing.T
 	directory string
@@ -36,7 +36,8 @@ type backupManual struct {
 
 func openBackupManual(t *testing.T, mesh *meshtest.Mesh) *backupManual {
 	t.Helper()
-	manual := &backupManual{t: t, directory: t.TempDir(), blocks: manualShellBlock.FindAllStringSubmatch(readText(t, "../../docs/backups.md"), -1)}
+	_, section, _ := strings.Cut(readText(t, "../../docs/operations.md"), "\n## Backups\n")
+	manual := &backupManual{t: t, directory: t.TempDir(), blocks: manualShellBlock.FindAllStringSubmatch(section, -1)}
 	meshtest.RequireNoError(t, os.Symlink(mesh.Directory, filepath.Join(manual.directory, "qcmesh-data")))
 	manual.environment = []string{"BACKUP=" + manual.getBackupPath()}
 	return manual

@@ -55,7 +55,7 @@ func TestInstallationCopiesTheStoresOntoMountedVolumes(t *testing.T) {
 			mkdir -p "$root/nodes/$node/data/lost+found" && bash -c "${2//\/var\/lib\/qcmesh/$root}"
 		}
 		`
-	steps, _, _ := strings.Cut(readShellBlocks(t, "operations.md"), "install qcmesh")
+	steps, _, _ := strings.Cut(readShellBlocks(t, "operations.md", "Install"), "install qcmesh")
 	runScript(t, directory, setup+steps, "jq", "tar")
 	for _, host := range []string{"fd00::1", "fd00::2", "192.0.2.3", "192.0.2.4", "v5.mesh.test.", "v6.mesh.test"} {
 		root := filepath.Join(directory, "hosts", host)

@@ -27,7 +27,7 @@ func TestHAProxyServesWhileTwoVerifiersAreDown(t *testing.T) {
 	socket, err := listener.File()
 	meshtest.RequireNoError(t, err)
 	defer socket.Close()
-	runScript(t, directory, buildPipeline(t, mesh, "deployment.md", "servers.cfg"), "jq", "haproxy")
+	runScript(t, directory, buildPipeline(t, mesh, "Load balancers and containers", "servers.cfg"), "jq", "haproxy")
 	// No test can outlast these timeouts, which end quiet streams. 24 days is HAProxy's maximum.
 	meshtest.RequireEqual(t, "inactivity timeouts", regexp.MustCompile(`timeout (client|server) +\S+`).FindAllString(readRepositoryFile(t, "deploy/haproxy.cfg"), -1),
 		[]string{"timeout client 24d", "timeout server 24d"})

@@ -27,10 +27,16 @@ func runScript(t *testing.T, directory, script string, programs ...string) strin
 	return runProgram(t, directory, 0, "env", path, history, "bash", "-euo", "pipefail", "-c", script)
 }
 
-// readShellBlocks concatenates the shell examples of a page in docs/.
-func readShellBlocks(t *testing.T, name string) string {
+// readShellBlocks concatenates the shell examples under a second-level heading of a page in docs/.
+func readShellBlocks(t *testing.T, name, heading string) string {
+	t.Helper()
+	_, section, found := strings.Cut(readRepositoryFile(t, "docs/"+name), "\n## "+heading+"\n")
+	if !found {
+		t.Fatalf("docs/%s has no heading %q", name, heading)
+	}
+	section, _, _ = strings.Cut(section, "\n## ")
 	var script string
-	for _, block := range strings.Split(readRepositoryFile(t, "docs/"+name), "```sh\n")[1:] {
+	for _, block := range strings.Split(section, "```sh\n")[1:] {
 		commands, _, _ := strings.Cut(block, "```")
 		script += commands
 	}
@@ -44,7 +50,7 @@ func TestHardwareKeyProcedureWithOpenSSLAndSoftHSM(t *testing.T) {
 	const setup = `mkdir tokens; echo "directories.tokendir = $PWD/tokens" > softhsm2.conf; export SOFTHSM2_CONF=$PWD/softhsm2.conf
 		softhsm2-util --init-token --free --label approver --so-pin 0000 --pin 1234; export PIN=1234; echo '<release/>' > release.xml
 		`
-	output := runScript(t, directory, setup+readShellBlocks(t, "hardware-keys.md"), "openssl", "softhsm2-util", "pkcs11-tool")
+	output := runScript(t, directory, setup+readShellBlocks(t, "integration.md", "Hardware keys"), "openssl", "softhsm2-util", "pkcs11-tool")
 	requireContains(t, output, "accept")
 
 	runSign := func(expectedStatus int, arguments ...string) meshtest.Output {

@@ -36,7 +36,7 @@ func startPrometheus(t *testing.T, mesh *meshtest.Mesh, gatewayAddress string) p
 	directory, listener := t.TempDir(), listenOnLoopback(t)
 	meshtest.RequireNoError(t, os.WriteFile(filepath.Join(directory, "gateways.json"), fmt.Appendf(nil, `[{"targets": [%q]}]`, gatewayAddress), 0o600))
 	runScript(t, directory, fmt.Sprintf("cp %[1]q/alerts.yml .; sed -e s/15s/500ms/ -e 's/job_name: .*/job_name: production/' %[1]q/prometheus.yml > prometheus.yml; %s",
-		getRepositoryPath(t, "deploy"), buildPipeline(t, mesh, "monitoring.md", "targets.json")), "jq", "prometheus")
+		getRepositoryPath(t, "deploy"), buildPipeline(t, mesh, "Monitoring", "targets.json")), "jq", "prometheus")
 	meshtest.RequireNoError(t, supervisor.CloseListener(listener))
 	address := listener.Addr().String()
 	startServer(t, directory, nil, "prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address="+address)

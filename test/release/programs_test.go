@@ -47,13 +47,13 @@ func listenOnLoopback(t *testing.T) *net.TCPListener {
 	return listener
 }
 
-// buildPipeline returns the shell pipeline in a page of docs/ that writes outputName, for mesh.
-func buildPipeline(t *testing.T, mesh *meshtest.Mesh, page, outputName string) string {
+// buildPipeline returns the shell pipeline under a heading of docs/operations.md that writes outputName, for mesh.
+func buildPipeline(t *testing.T, mesh *meshtest.Mesh, heading, outputName string) string {
 	t.Helper()
-	before, _, found := strings.Cut(readShellBlocks(t, page), "> "+outputName)
+	before, _, found := strings.Cut(readShellBlocks(t, "operations.md", heading), "> "+outputName)
 	start := strings.LastIndex(before, "qcmesh topology")
 	if !found || start < 0 {
-		t.Fatalf("%s has no qcmesh topology pipeline that writes %s", page, outputName)
+		t.Fatalf("section %q has no qcmesh topology pipeline that writes %s", heading, outputName)
 	}
 	return fmt.Sprintf("qcmesh --directory %q%s > %s", mesh.Directory, strings.TrimPrefix(before[start:], "qcmesh"), outputName)
 }

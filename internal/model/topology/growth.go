@@ -22,7 +22,7 @@ func (l Layout) GetMaxReplicas() int {
 }
 
 // GrowthStep says how far groups of five have been extended to six. The authority signs a step only
-// once every node has completed the previous one. docs/recovery.md has the safety argument.
+// once every node has completed the previous one. docs/membership.md has the safety argument.
 type GrowthStep uint8
 
 // The values are part of the address book's format.

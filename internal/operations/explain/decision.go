@@ -126,7 +126,7 @@ func (v *evaluation) explainAcceptance() {
 	}
 	v.addStep("This is no verdict. Pay only after the mesh has accepted the certificate, and once per release ID.", "verify", CertificatePlaceholder)
 	v.addStep("If a service still gets a hold, the cause is on its side or has passed. With no_majority, it cannot reach the owners: read its gateway's log. " +
-		"With overloaded, it exceeds its share of a limit: see the metrics qcmesh_limit_* in docs/monitoring.md.")
+		"With overloaded, it exceeds its share of a limit: see the metrics qcmesh_limit_* in docs/operations.md.")
 }
 
 // CertificatePlaceholder stands for the certificate's path in Step.Arguments.
@@ -198,7 +198,7 @@ func (v *evaluation) adviseReconciliation() (isNeeded bool) {
 	}
 	v.addRecordStep("Do not pay, and do not reissue yet. Compare the ledger with what the mesh has recorded.")
 	if v.facts.Valid&(v.view.Epoch.Accused|v.view.Epoch.Revoked) != 0 {
-		v.addStep("List every release that has lost its quorum, and follow docs/equivocation.md.", "evidence", "exposure", "--all", "--quorum-lost")
+		v.addStep(`List every release that has lost its quorum, and follow "Reconcile" in docs/operations.md.`, "evidence", "exposure", "--all", "--quorum-lost")
 	}
 	return true
 }
@@ -213,7 +213,7 @@ func (v *evaluation) adviseOnSigners() {
 			return
 		}
 		v.addFinding("All members together have weight %d, so this epoch can accept no certificate.", attainable)
-		v.addStep("Register a new epoch, seal this one, and have the release signed again, as docs/equivocation.md shows.", "committee", v.Committee)
+		v.addStep(`Register a new epoch, seal this one, and have the release signed again, as "After an equivocation" in docs/operations.md shows.`, "committee", v.Committee)
 		return
 	}
 	usable &^= v.dissenting

@@ -61,7 +61,7 @@ func ExplainCertificate(signed *certificate.Certificate, view *reports.KeyView) 
 	switch {
 	case view.Status.Registry == meshclient.SplitView:
 		e.addFinding("Two nodes have different registry logs. A node that has seen such a split view holds every request.")
-		e.addStep(`Find those nodes, and follow "Split view" in docs/failures.md.`, "status")
+		e.addStep(`Find those nodes, and follow "Split view" in docs/operations.md.`, "status")
 	case view.Log.State == nil:
 		e.addFinding("No group has a ready majority, and no node returns the registry.")
 		e.explainOutage(view.Status, topology.RegistryGroup)

@@ -1,4 +1,4 @@
-// Package quorummodel checks the rollback rules of docs/rollbacks.md by an exhaustive search of small, bounded models.
+// Package quorummodel checks the rollback rules of docs/recovery.md by an exhaustive search of small, bounded models.
 // It has no exported API: its tests list the cases.
 //
 //	groupModel       requests that overlap recoveries, message by message, with stale and silent owners, and early votes

@@ -8,7 +8,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
-// faultBound is the row of the fault model in docs/rollbacks.md that one period of faults uses. By default
+// faultBound is the case of the fault model in docs/guarantees.md that one period of faults uses. By default
 // no owner is silent, and each group keeps a majority of intact disks, so it must never need a restore.
 type faultBound struct {
 	// silent may lose writes and still count. In its group, only stale may then become stale, because a

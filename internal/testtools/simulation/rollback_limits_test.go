@@ -8,7 +8,7 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 )
 
-// runExpectedFailure runs a scenario that is outside the fault model of docs/rollbacks.md.
+// runExpectedFailure runs a scenario that is outside the fault model of docs/guarantees.md.
 func runExpectedFailure(t *testing.T, config meshConfig, expectedProperty string, script func(*scenario)) {
 	t.Parallel()
 	s := &scenario{newMesh(config, rand.New(rand.NewPCG(*firstSeed, 0)), nil), t}
@@ -19,7 +19,7 @@ func runExpectedFailure(t *testing.T, config meshConfig, expectedProperty string
 		script(s)
 	})
 	if actual, isViolation := errors.AsType[*violation](err); !isViolation || actual.property != expectedProperty {
-		t.Fatalf("the result is %v, expected %s to be broken; if that is fixed, update docs/rollbacks.md", err, expectedProperty)
+		t.Fatalf("the result is %v, expected %s to be broken; if that is fixed, update docs/guarantees.md", err, expectedProperty)
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-// Each scenario in this file shows why docs/rollbacks.md has one of its rules. The owners A to F are nodes 0 to 5.
+// Each scenario in this file shows why docs/recovery.md has one of its rules. The owners A to F are nodes 0 to 5.
 
 // acceptAt has only owners accept certificateX. From then on no report arrives, so no witness and no anti-entropy helps.
 func (s *scenario) acceptAt(owners ...*node) {

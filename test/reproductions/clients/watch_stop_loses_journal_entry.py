@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # An administrator's watch is stopped with SIGTERM as soon as it has printed a proof. Whole machines are then rolled back and restored.
-# Expected (docs/admin-directory.md): the journal has the proof, or the watch has warned. CONTROL=1 waits 2 s before the signal.
+# Expected (docs/operations.md): the journal has the proof, or the watch has warned. CONTROL=1 waits 2 s before the signal.
 from open.scenario_support import *
 
 

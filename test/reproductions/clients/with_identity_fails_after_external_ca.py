@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A service has a second identity through Client.WithIdentity, and the mesh moves to an external CA as keys.md describes.
+"""A service has a second identity through Client.WithIdentity, and the mesh moves to an external CA as docs/operations.md describes.
 That identity must go on getting verdicts. CONTROL=1 creates it with client.New."""
 import os, sys
 sys.path.append(os.environ["HARNESS_DIRECTORY"] + "/clients")

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Each owner has saved 8,192 certificates for pruned keys. node-4 is down during the next 8,110, which include ten committees' first digests.
 # It returns on its disk. Each node's disk is then replaced, one at a time and after the copies have ended, and the nodes later restart.
-# Expected (docs/equivocation.md; DUR-04): the last 8,192 certificates survive, so each second digest becomes evidence.
+# Expected (docs/operations.md; DUR-04): the last 8,192 certificates survive, so each second digest becomes evidence.
 # CONTROL=1 keeps node-4 running. MODE=restart keeps the outage, and replaces no disk.
 from open.scenario_support import *
 from concurrent.futures import ThreadPoolExecutor

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # A second copy of admin/ adds group 1, whose nodes run but are not activated. The operator's copy rotates with --discard-address-book,
-# and restarts its nodes, as docs/keys.md says. Expected: group 0 keeps deciding. CONTROL=1 first adopts the group in a replacement, so that it stays.
+# and restarts its nodes, as docs/operations.md says. Expected: group 0 keeps deciding. CONTROL=1 first adopts the group in a replacement, so that it stays.
 from topology.revoke_support import *
 
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # A restore is rehearsed on a backup, and the real log then forks from it. In a later restart of the mesh, group 0 is intact and node-7 has that backup's data/.
-# MODE=lost (default): group 1's other disks are empty, as docs/failures.md permits before a restore. MODE=added: a newly added group has its first start.
+# MODE=lost (default): group 1's other disks are empty, as docs/operations.md permits before a restore. MODE=added: a newly added group has its first start.
 # Expected: one unchecked disk sets no intact store aside. CONTROL=1 rehearses no restore.
 from open.scenario_support import *
 

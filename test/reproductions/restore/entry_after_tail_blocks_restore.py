@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """a884166 has salvaged and pruned the store of node-7, in group 1, before a restore. That node and two peers then accept a release, and those two lose their disks.
-After the upgrade, the healthy group 0 logs one more entry before the operator runs the advised `restore --all`. If that fails, the script follows "Split view" in docs/failures.md.
+After the upgrade, the healthy group 0 logs one more entry before the operator runs the advised `restore --all`. If that fails, the script follows "Split view" in docs/operations.md.
 Expected: the accepted digest is still listed. CONTROL=1 omits that entry."""
 import harness, re
 from open.scenario_support import *

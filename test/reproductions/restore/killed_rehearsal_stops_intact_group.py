@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A rehearsal on a copy of the backup is killed during its `restore`, between the orders and the seal. The real group has started four
 times since the backup. One real node then starts on that rehearsal's data/, and is emptied 6 s later.
-Expected (docs/rollbacks.md): the four intact nodes go on deciding. CONTROL=1 lets the rehearsal's restore finish."""
+Expected (docs/recovery.md): the four intact nodes go on deciding. CONTROL=1 lets the rehearsal's restore finish."""
 from harness import *
 
 NODES, REHEARSED, INTACT = range(5), 1, [0, 2, 3, 4]

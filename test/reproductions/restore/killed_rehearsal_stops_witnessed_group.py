@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A rehearsal on a copy of the backup is killed during its `restore --group 0`, between the orders and the seal. The real mesh has started
 four times since the backup. One witness of group 0 then starts on that rehearsal's data/, and is emptied 6 s later.
-Expected (docs/rollbacks.md): the nine intact nodes go on deciding. CONTROL=1 lets the rehearsal's restore finish."""
+Expected (docs/recovery.md): the nine intact nodes go on deciding. CONTROL=1 lets the rehearsal's restore finish."""
 from harness import *
 
 NODES, REHEARSED, INTACT = range(10), 7, [0, 1, 2, 3, 4, 5, 6, 8, 9]

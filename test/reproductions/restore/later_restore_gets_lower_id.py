@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # One restore runs while the administrator's clock is 15 s ahead. Machines and admin/ are backed up. A second restore follows with a correct clock, and the disks are
 # backed up. Once those 15 s have passed, everything returns to the first backup and is restored. Two nodes then start from the second backup of data/.
-# Expected: they set their stores aside and refill (docs/failures.md: "A backup from before a restore ... may start again later"). CONTROL=1 keeps the clock correct.
+# Expected: they set their stores aside and refill (docs/operations.md: "A backup from before a restore ... may start again later"). CONTROL=1 keeps the clock correct.
 from capacity.process_clock import set_clock_offset
 from storage.anchor_support import *
 
@@ -48,7 +48,7 @@ def run_test(work_directory):
     is_ready = mesh.wait_until_ready(NODES, 20)
     print(mesh.run_command("status", must_succeed=False).stdout, list_set_aside_nodes(mesh, NODES))
     print(describe_response(mesh.decide_certificate(0, sign_certificate("eur", epoch, 2, "first", signers[:7]))))
-    if not is_ready:  # The first remedy in docs/failures.md, "Split view".
+    if not is_ready:  # The first remedy in docs/operations.md, "Split view".
         mesh.stop_nodes(RETURNING_NODES)
         for node in RETURNING_NODES:
             mesh.replace_data(node, None)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# The anchors are on a volume of their own, as docs/rollbacks.md advises. A group is restored twice within minutes, and loses power just after the second restore.
+# The anchors are on a volume of their own, as docs/recovery.md advises. A group is restored twice within minutes, and loses power just after the second restore.
 # Expected (DUR-02): it starts without a command. CONTROL=1 kills the nodes without the power loss. CONTROL=2 omits the first restore.
 from storage.anchor_support import *
 from reports.volume import Volume

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # A rollback of whole machines loses an update of copy A, and copy B gives its ID another key. The operator resolves that in B, as B's error says.
-# Expected: "the next `registry apply` from that copy lifts the block for all" (docs/admin-directory.md). CONTROL=1 resolves it in A.
+# Expected: "the next `registry apply` from that copy lifts the block for all" (docs/operations.md). CONTROL=1 resolves it in A.
 import re
 from storage.anchor_support import *
 

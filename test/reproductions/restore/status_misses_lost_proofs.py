@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # The journal has three proofs. Whole machines return to images from after the last registry update, but before those proofs. A false `resume` follows.
-# Expected: `status` and `evidence list` warn of the rollback (docs/admin-directory.md, "Journal"). CONTROL=1 also loses a registry update.
+# Expected: `status` and `evidence list` warn of the rollback (docs/operations.md, "Journal"). CONTROL=1 also loses a registry update.
 from storage.anchor_support import *
 
 

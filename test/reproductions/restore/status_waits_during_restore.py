@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Every disk of group 0 is lost, and `restore` is killed once the group has recovered, before its seal. The operator runs `status`.
-# Expected: it ends within a few seconds (docs/admin-directory.md: "or warn if no majority of group 0 answers within 2 s"). CONTROL=1 lets the restore finish.
+# Expected: it ends within a few seconds (docs/operations.md: "or warn if no majority of group 0 answers within 2 s"). CONTROL=1 lets the restore finish.
 from open.scenario_support import *
 
 

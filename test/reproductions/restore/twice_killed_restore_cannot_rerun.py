@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Group 0 loses its disks. `restore` is killed after its seal. Its rerun is killed once it has written its order to the journal. It then runs a third time.
-# Expected: exit status 0, with the sealed committees (docs/admin-directory.md: "After a kill, run the same command again"). CONTROL=1 omits the second kill.
+# Expected: exit status 0, with the sealed committees (docs/operations.md: "After a kill, run the same command again"). CONTROL=1 omits the second kill.
 from open.scenario_support import *
 
 

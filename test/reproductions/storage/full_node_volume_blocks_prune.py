@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Each node's whole directory is on its own volume, with its undeclared anchor. Another file fills every volume, and the operator prunes. Needs root.
-# Expected: the prune is stored (docs/failures.md, "Full disk"). CONTROL=1 leaves the space free. HAS_LOAD=1 sends releases on the full disks.
+# Expected: the prune is stored (docs/operations.md, "Full disk"). CONTROL=1 leaves the space free. HAS_LOAD=1 sends releases on the full disks.
 from open.scenario_support import *
 
 

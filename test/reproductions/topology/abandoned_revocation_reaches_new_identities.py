@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# While no node runs, an old admin/ revokes node-2, which fails. The operator abandons that and puts the newest admin/ back, as docs/admin-directory.md says.
+# While no node runs, an old admin/ revokes node-2, which fails. The operator abandons that and puts the newest admin/ back, as docs/operations.md says.
 # Expected: an identity from the current admin/ uses node-2, which the mesh never revoked. CONTROL=1 omits the revocation.
 from open.scenario_support import *
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# All nodes run but wait for a restore. Expected: the CA rotation of docs/keys.md completes (c837bd2). CONTROL=1 keeps the disks.
+# All nodes run but wait for a restore. Expected: the CA rotation of docs/operations.md completes (c837bd2). CONTROL=1 keeps the disks.
 from topology.revoke_support import *
 
 

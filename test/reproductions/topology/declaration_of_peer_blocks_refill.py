@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # node-4 is replaced while no node runs, and becomes active. Later node-0 gets a new anchorDirectory, and node-4 loses its data/.
-# Expected (docs/failures.md, Backups): an empty disk is refilled with no command. CONTROL=1 replaces node-4 while the others run.
+# Expected (docs/operations.md, Backups): an empty disk is refilled with no command. CONTROL=1 replaces node-4 while the others run.
 from storage.anchor_support import *
 
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # The operator adds group 1 and, before its activation, revokes node-9. A backup of admin/ from before the addition rotates with --discard-address-book, and later adds a group.
-# The dropped group's nodes do not run meanwhile. Expected (SEC-08, docs/keys.md): the rotation "keeps the old key revoked". CONTROL=1 takes the backup after `topology add`.
+# The dropped group's nodes do not run meanwhile. Expected (SEC-08, docs/operations.md): the rotation "keeps the old key revoked". CONTROL=1 takes the backup after `topology add`.
 from topology.revoke_support import *
 
 

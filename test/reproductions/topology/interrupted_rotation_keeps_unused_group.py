@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # A thief of admin/ adds and activates group 1, which has no records. The operator's rotation with --discard-address-book is interrupted
-# while it waits for one paused node, and is run again, as docs/keys.md says. Expected: "Drops the group or, if it was activated, retires it."
+# while it waits for one paused node, and is run again, as docs/operations.md says. Expected: "Drops the group or, if it was activated, retires it."
 # CONTROL=1 does not interrupt the first run.
 from topology.revoke_support import *
 

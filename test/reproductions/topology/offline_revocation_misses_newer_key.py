@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # While no node runs, node-3 and node-4 are replaced. Later, while no node runs, a backup of admin/ from before that replaces node-4, whose machine was stolen.
-# Expected (docs/keys.md): the replacement "also revokes the keys from newer copies". CONTROL=1 makes the replacements while the mesh runs.
+# Expected (docs/operations.md): the replacement "also revokes the keys from newer copies". CONTROL=1 makes the replacements while the mesh runs.
 from open.scenario_support import *
 
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Group 1 is added and accepts a release. While no node runs, a backup of admin/ from before that rotates with --reinstate, as docs/keys.md says,
+# Group 1 is added and accepts a release. While no node runs, a backup of admin/ from before that rotates with --reinstate, as docs/operations.md says,
 # and address-book.bin is copied to the nodes that the warnings name. Expected: group 1 decides again. CONTROL=1 uses a current backup.
 from topology.revoke_support import *
 

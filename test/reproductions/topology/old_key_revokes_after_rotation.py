@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # The authority key is rotated while node-0 is stopped. node-0 starts cut off from its peers, and the superseded key revokes node-2 to node-4 there.
-# Expected (SEC-15, docs/keys.md): node-0 "trusts the old key until it hears from a peer", so afterwards a new gateway gets verdicts. CONTROL=1 omits the revocations.
+# Expected (SEC-15, docs/operations.md): node-0 "trusts the old key until it hears from a peer", so afterwards a new gateway gets verdicts. CONTROL=1 omits the revocations.
 from topology.revoke_support import *
 
 

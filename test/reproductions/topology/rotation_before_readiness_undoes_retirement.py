@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Group 1 is retired and switched off. After a power loss node-4 is dead, so node-0 to node-3 run, and are not ready unless their anchors are declared. A backup of admin/
 # from before the retirement rotates the authority key with --discard-address-book, and replaces node-4.
-# Expected (docs/keys.md: "Retires a drained group without records: keeps it retired"): group 0 decides again.
+# Expected (docs/operations.md: "Retires a drained group without records: keeps it retired"): group 0 decides again.
 # CONTROL=1 lets node-4 run during the rotation. EARLY_BACKUP=1 takes the backup before group 1 is added. REPAIR=1 then tries five new machines.
 from topology.revoke_support import *
 

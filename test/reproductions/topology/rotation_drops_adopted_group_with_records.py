@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # admin/ adopts and activates group 1, which then accepts a certificate. Group 0's machines return to images from before the addition while group 1 is stopped.
-# The journal of admin/ shows the rollback. The key is rotated with --discard-address-book before the restore, as docs/keys.md advises after a theft.
-# Expected (docs/keys.md): a group that may have records stays, and the restore keeps its record.
+# The journal of admin/ shows the rollback. The key is rotated with --discard-address-book before the restore, as docs/operations.md advises after a theft.
+# Expected (docs/operations.md): a group that may have records stays, and the restore keeps its record.
 from storage.anchor_support import *
 from topology.revoke_support import *
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # A backup of admin/ is from before group 1. Three keys of group 1 are stolen and revoked, and every other node and client/ have the revocations.
-# The backup then rotates the authority key, with each --reinstate list in turn until one succeeds. The last list is that of docs/keys.md.
+# The backup then rotates the authority key, with each --reinstate list in turn until one succeeds. The last list is that of docs/operations.md.
 # Expected: a rotation succeeds, and the three keys stay revoked. CONTROL=1 revokes only two keys.
 from topology.revoke_support import *
 

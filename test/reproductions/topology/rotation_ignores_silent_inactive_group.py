@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # A backup of admin/ is from before group 1, which runs but is not activated. node-4 is revoked while group 0 is stopped, so all of group 1 and client/ have the revocation.
-# Group 1 stops, group 0 starts, and the backup rotates the key. Expected (docs/keys.md): "While a node is silent, the rotation asks to keep the revocations of client/".
+# Group 1 stops, group 0 starts, and the backup rotates the key. Expected (docs/operations.md): "While a node is silent, the rotation asks to keep the revocations of client/".
 # CONTROL=1 takes the backup after `topology add`.
 from topology.revoke_support import *
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # A backup of admin/ is from before group 1. A copy with the stolen authority key revokes and replaces node-7 to node-9, whose real machines therefore exit.
 # The backup rotates with --reinstate for all nodes of group 1, and the three machines start again with their disks.
-# Expected (docs/keys.md): each named node gets a new key for its disk, so group 1 decides again.
+# Expected (docs/operations.md): each named node gets a new key for its disk, so group 1 decides again.
 # CONTROL=1 omits the replacements.
 from topology.revoke_support import *
 

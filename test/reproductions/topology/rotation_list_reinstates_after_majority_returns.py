@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # A backup of admin/ is from before group 1, whose node-9 was replaced since. node-5 to node-7 are down, so the rotation asks to start them or for a list.
-# The operator passes the list of docs/keys.md, the nodes "whose newest key was neither stolen nor revoked". Meanwhile node-5 has started again.
+# The operator passes the list of docs/operations.md, the nodes "whose newest key was neither stolen nor revoked". Meanwhile node-5 has started again.
 # Expected: "Their replaced keys stay revoked", or at least a question. CONTROL=1 leaves node-5 down.
 from topology.revoke_support import *
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# The authority key is lost, and three machines of group 1 are stolen. The rotation names all other nodes in --reinstate, as docs/keys.md says.
+# The authority key is lost, and three machines of group 1 are stolen. The rotation names all other nodes in --reinstate, as docs/operations.md says.
 # Expected: a rotation does not need the old key. CONTROL=1 loses two machines.
 from open.scenario_support import *
 

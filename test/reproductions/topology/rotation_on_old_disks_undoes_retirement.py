@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Group 1 is retired and switched off. Group 0's data/ and admin/ then return to a backup from before the drain, and the authority key is rotated before the restore.
-# Expected (docs/keys.md): the rotation keeps the group retired, and "`restore` works with the new key, and completes the rotation".
+# Expected (docs/operations.md): the rotation keeps the group retired, and "`restore` works with the new key, and completes the rotation".
 # CONTROL=1 omits the rotation. EMPTY=1 starts group 0 with empty disks. EARLY_BACKUP=1 takes the backup before group 1 is added. REPAIR=1 tries five new machines.
 from topology.revoke_support import *
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # A backup of admin/ is from before group 1, of which three nodes were replaced since. Group 1 has no running majority.
-# The backup rotates without a list, then with that of docs/keys.md, and then with that of the error message.
-# Expected (docs/keys.md): the rotation "keeps the old key revoked". CONTROL=1 keeps group 1 running.
+# The backup rotates without a list, then with that of docs/operations.md, and then with that of the error message.
+# Expected (docs/operations.md): the rotation "keeps the old key revoked". CONTROL=1 keeps group 1 running.
 from topology.revoke_support import *
 
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Three nodes were replaced long ago. While no node runs, the CURRENT admin/ rotates, and --reinstate names "every node of which no key was ever
-# stolen or revoked" (docs/keys.md). Expected: the group decides again without a restore. CONTROL=1 has replaced only two nodes.
+# stolen or revoked" (docs/operations.md). Expected: the group decides again without a restore. CONTROL=1 has replaced only two nodes.
 from open.scenario_support import *
 
 

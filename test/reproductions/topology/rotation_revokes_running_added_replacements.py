@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # A backup of admin/ is from before group 1, whose node-8 and node-9 were replaced since and run. node-5 dies, and node-6 and node-7 are paused.
-# The backup rotates, if necessary with the list of docs/keys.md: the nodes of group 1 "that were never revoked or replaced".
+# The backup rotates, if necessary with the list of docs/operations.md: the nodes of group 1 "that were never revoked or replaced".
 # Expected: group 1 decides again once node-6 and node-7 continue and node-5 is replaced. CONTROL=1 pauses no node.
 from topology.revoke_support import *
 

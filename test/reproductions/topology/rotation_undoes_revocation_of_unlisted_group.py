@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # A backup of admin/ is from before group 1. node-9 is revoked while group 0 is stopped, so node-5 to node-8 and client/ have the revocation.
 # Group 1 stops, group 0 starts (and is not ready unless its anchors are declared), and the backup rotates the key with --discard-address-book.
-# Expected (docs/keys.md): the command keeps the revocation of client/.
+# Expected (docs/operations.md): the command keeps the revocation of client/.
 # CONTROL=1 lets node-5 to node-8 run during the rotation. CONTROL=late takes the backup after the activation.
 from topology.revoke_support import *
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # A backup of admin/ is from before group 1 and before the replacement of three nodes of group 0. Group 0 runs, and group 1 has no majority.
 # The backup, without the authority key, rotates with each --reinstate list in turn until one succeeds.
-# Expected (docs/keys.md): the rotation "keeps the old key revoked", and the running replacements keep their keys.
+# Expected (docs/operations.md): the rotation "keeps the old key revoked", and the running replacements keep their keys.
 # CONTROL=1 keeps group 1 running.
 from topology.revoke_support import *
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # client/revoked-nodes.json is empty, as after a failed copy. Group 0 is down, and node-9 is revoked.
-# Expected (docs/keys.md): the revocation stops the node, although it is unconfirmed, and the command writes that file again. CONTROL=1 leaves the file whole.
+# Expected (docs/operations.md): the revocation stops the node, although it is unconfirmed, and the command writes that file again. CONTROL=1 leaves the file whole.
 from open.scenario_support import *
 
 

@@ -1,6 +1,6 @@
 package main
 
-// These mutants each lack a part of a rule in docs/rollbacks.md. mutants_ballots.go has those of rule 5.
+// These mutants each lack a part of a rule in docs/recovery.md. mutants_ballots.go has those of rule 5.
 func init() {
 	const counts, topology = "model/quorum/trust.go", "model/topology/topology.go"
 	const attempt, disk, trust = "protocol/recovery/attempt.go", "protocol/recovery/disk.go", "protocol/recovery/trust.go"
