@@ -14,7 +14,7 @@ func (k *checker) chooseTreatment(o *operation) precheck.Treatment {
 	if !o.IsPrechecked || o.isRequeued || o.IncludeReceipt || isRepair {
 		return precheck.Verify
 	}
-	return k.auditor.ChooseTreatment(o.Client, o.epoch, o.Certificate.Round)
+	return k.auditor.ChooseTreatment(o.Client, o.epoch)
 }
 
 // mayStoreUnverified reports whether the vote of o is an endorsement that involves no evidence,
