@@ -37,6 +37,7 @@ type backupManual struct {
 func openBackupManual(t *testing.T, mesh *meshtest.Mesh) *backupManual {
 	t.Helper()
 	_, section, _ := strings.Cut(readText(t, "../../docs/operations.md"), "\n## Backups\n")
+	section, _, _ = strings.Cut(section, "\n## ")
 	manual := &backupManual{t: t, directory: t.TempDir(), blocks: manualShellBlock.FindAllStringSubmatch(section, -1)}
 	meshtest.RequireNoError(t, os.Symlink(mesh.Directory, filepath.Join(manual.directory, "qcmesh-data")))
 	manual.environment = []string{"BACKUP=" + manual.getBackupPath()}
