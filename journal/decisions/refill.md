@@ -43,7 +43,7 @@ One case of the first remains, and loses no acceptance. An owner that has neithe
 
 ## Enormous rounds
 
-A peer lists up to eight *outliers* per epoch apart from its highest round. It finds them in the last block of a run whose highest round is isolated, or whose rounds are sparse.
+A peer lists up to eight *outliers* per epoch apart from its highest round. It first found them in the last block of a run whose highest round is isolated, or whose rounds are sparse; [forgeries](authentic-round-bounds.md) later changed that.
 Random rounds still need a copy of each key from enough peers. A filter of the live epochs' keys would remove that, at about 60 MB per day of history; it was not built.
 
 ## Measurements

@@ -19,50 +19,56 @@ type earlyVotes struct {
 	previous wire.Progress
 }
 
-// hasBegunEarlyVotes reports whether the recovery's incarnation may have voted.
-func (r *Recovery) hasBegunEarlyVotes() bool {
-	return r.state.Recovering && r.run.early.incarnation == r.run.incarnation
+// hasBegunEarlyVotes reports whether the incarnation recovers, and may have voted.
+func (i *incarnation) hasBegunEarlyVotes() bool {
+	return i.disk.state.Recovering && i.early.incarnation == i.number
 }
 
-// beginEarlyVotes runs while the recovery copies records.
-func (r *Recovery) beginEarlyVotes() {
-	h, a := r.host, &r.run
-	if r.hasBegunEarlyVotes() || !h.IsDue(a.earlyVoteTime) || r.isRestoring() || !r.CanVoteAfterReading(a.fenced) || !r.releaseAnchor() {
-		return
-	}
-	a.early = earlyVotes{incarnation: a.incarnation, logSize: h.Registry.Size(), previous: r.earlyProgress.Progress}
-	r.earlyProgress.recordStart(h, a.incarnation)
-	r.records.BeginEarlyVotes()
-	h.Logger.Info("voting while the copy of records continues", "incarnation", uint64(a.incarnation))
+func (i *incarnation) beginEarlyVotes() {
+	i.early = earlyVotes{incarnation: i.number, logSize: i.host.Registry.Size(), previous: i.earlyProgress.Progress}
+	i.earlyProgress.recordStart(i.host, i.number)
 }
 
 // endEarlyVotes makes the recovery choose a new incarnation, whose fences supersede the votes.
-func (r *Recovery) endEarlyVotes() {
-	if r.hasBegunEarlyVotes() {
-		r.raiseIncarnation(&r.state.Reserved[r.host.Slot], r.run.incarnation+1)
+func (i *incarnation) endEarlyVotes() {
+	if i.hasBegunEarlyVotes() {
+		i.disk.raiseReservation(i.host.Slot, i.number+1)
 	}
 }
 
-func (r *Recovery) isRestoring() bool { return r.run.restoreID != 0 || r.host.IsRestorePending() }
-
-// IsVotingEarly reports whether the node recovers, and may vote on each key for which CanVoteAfterReading has been true since Records.BeginEarlyVotes.
-func (r *Recovery) IsVotingEarly() bool {
-	h, a := r.host, &r.run
-	if !r.hasBegunEarlyVotes() || h.Err() != nil || h.IsStopping() || h.IsDiskFull || r.isRestoring() || r.log.HasUncheckedEntries(a.early.logSize) {
+// mayVoteEarly is Recovery.IsVotingEarly.
+func (i *incarnation) mayVoteEarly() bool {
+	h := i.host
+	if !i.hasBegunEarlyVotes() || h.Err() != nil || h.IsStopping() || h.IsDiskFull || i.disk.isRestoring() || i.disk.HasUncheckedEntries(i.early.logSize) {
 		return false
 	}
 	// A later attempt may have joined a successor's fence, which a vote would name as its own incarnation.
 	// A report that the process does not remember shows that it was resumed.
-	reported := wire.Progress{Incarnation: a.incarnation, Position: r.reporter.reportedEnd}
-	return r.getHighestIncarnation() <= a.incarnation && !reported.IsBefore(r.witness.getLatestReport(h.Slot))
+	reported := wire.Progress{Incarnation: i.number, Position: i.reporter.GetReportedEnd()}
+	return !i.isSuperseded() && !reported.IsBefore(i.reports.GetLatest(h.Slot))
 }
+
+// beginEarlyVotes runs while the recovery copies records.
+func (r *Recovery) beginEarlyVotes() {
+	h, fences := r.host, &r.run.fencing
+	if r.incarnation.hasBegunEarlyVotes() || !h.IsDue(fences.earlyVoteTime) || r.disk.isRestoring() || !r.CanVoteAfterReading(fences.fenced) || !r.disk.releaseAnchor() {
+		return
+	}
+	r.incarnation.beginEarlyVotes()
+	r.records.BeginEarlyVotes()
+	h.Logger.Info("voting while the copy of records continues", "incarnation", uint64(r.incarnation.number))
+}
+
+// IsVotingEarly reports whether the node recovers, and may vote on each key for which CanVoteAfterReading has been true since Records.BeginEarlyVotes.
+func (r *Recovery) IsVotingEarly() bool { return r.incarnation.mayVoteEarly() }
 
 // CanVoteAfterReading reports whether the recovery could end now if the store had only one key, which the peers in read
 // have sent or lack. Each must have answered in the start that its last fence reply names.
 func (r *Recovery) CanVoteAfterReading(read quorum.Slots) bool {
-	a := &r.run
-	return r.state.Recovering && a.isFencing && r.hasReadEnough(read&a.fenced&r.records.GetStatementSources()|r.getCopied()) && !r.isAttemptObsolete()
+	return r.disk.state.Recovering && r.run.fencing.hasReadKey(read) && !r.isAttemptObsolete()
 }
 
 // GetUncopied returns the peers that have answered the running attempt's fence, and whose logs are not copied yet.
-func (r *Recovery) GetUncopied() quorum.Slots { return r.run.fenced &^ r.getCopied() }
+func (r *Recovery) GetUncopied() quorum.Slots {
+	return r.run.fencing.fenced &^ r.run.fencing.getCopied()
+}

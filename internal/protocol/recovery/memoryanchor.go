@@ -19,13 +19,15 @@ type MemoryAnchor struct {
 }
 
 // GetMemoryAnchor returns the argument of JudgeDisk for the next start within this process. The host must have failed.
-func (r *Recovery) GetMemoryAnchor() MemoryAnchor {
-	if !r.isVouched || r.state.KnownStale || r.isDiskNew() {
+func (r *Recovery) GetMemoryAnchor() MemoryAnchor { return r.disk.getMemoryAnchor() }
+
+func (d *ownDisk) getMemoryAnchor() MemoryAnchor {
+	if !d.isVouched || d.state.KnownStale || d.IsNew() {
 		return MemoryAnchor{}
 	}
 	return MemoryAnchor{
-		disruptionMarker: r.resume.disruptionMarker, durableEnd: r.host.GetDurableEnd(),
-		incarnations: append(slices.Clone(r.state.Started), r.state.Progress.Incarnation),
+		disruptionMarker: d.disruptionMarker, durableEnd: d.host.GetDurableEnd(),
+		incarnations: append(slices.Clone(d.state.Started), d.state.Progress.Incarnation),
 	}
 }
 

@@ -1,18 +1,24 @@
 // Package recovery decides when a verifier may count in its group's majorities. It has three jobs:
 //
 //   - Recover at every start: reserve and fence a new incarnation, and have enough trusted peers copied
-//     (attempt.go, reserve.go, peerset.go, loss.go, proofpages.go, acceptor.go, restore.go), and let the node vote during a long copy (earlyvotes.go).
-//   - Decide whether the disk is trusted: by its anchor (disk.go, memoryanchor.go, upgrade.go), by statements and fences (trust.go,
-//     firststart.go), by witnesses' reports (witness.go, witnessquery.go, earlyreports.go), and after a pause (disruption.go).
+//     (attempt.go, reserve.go, restore.go), and let the node vote during a long copy (earlyvotes.go).
+//   - Decide whether the disk is trusted: by its anchor (disk.go, memoryanchor.go, upgrade.go), by statements and fences
+//     (trust.go), by witnesses' reports (reports.go), and after a pause (disruption.go).
 //   - Stop a process that is not its node's current one (fenced.go, stray.go, adoption.go).
+//
+// These parts own the state, and none of them calls Recovery:
+//
+//   - ownDisk has the stored state and the trust, and incarnation has the current incarnation and its early votes.
+//   - run lasts for one recovery. Each of its attempts has a peerset.Set, a fencing and an acceptorCopy.
+//   - Package witness has the reports.
 //
 // It is the only writer of Host.Active, Host.Vector and Host.RestoreID, apart from a failure of the host.
 package recovery
 
 import (
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
-	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/recovery/witness"
 	"github.com/wilhaven/qcmesh/internal/protocol/registrylog"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
@@ -68,77 +74,72 @@ type Records interface {
 	StartAntiEntropy(slot int, end wire.Cursor)
 }
 
-// Recovery is the state machine.
+// Recovery is the state machine. It passes messages to the parts that own the state, and alone begins and ends a recovery.
 type Recovery struct {
 	host    *host.Host
 	log     *registrylog.Log
 	records Records
-	state   state
-	// isVouched means that the disk needs no declaration: since its last pause, this process has
-	// been active, has received a statement, or has found that its group starts for the first time. It outlasts a reopening of the store.
-	isVouched bool
-	// isAnchorReleased and isReleasingAnchor describe the call of Machine.ReleaseAnchor.
-	isAnchorReleased, isReleasingAnchor bool
-	// base is the wire.OwnerState.Base of the active node.
-	base          wire.Progress
-	earlyProgress earlyProgress
 
-	run          run
-	reporter     reporter
-	witness      witnessState
-	resume       resumeDetector
-	addressCheck addressCheck
-	proofLists   [topology.MaxReplicas]proofList
+	disk          *ownDisk
+	incarnation   incarnation
+	run           run
+	witnessGroups witness.Groups
+	reports       *witness.Reports
+	reporter      *witness.Reporter
+	resume        *witness.ResumeDetector
+	addressCheck  addressCheck
+	proofPages    proofPages
 }
 
 // New returns the Recovery of disk, which does nothing until Start.
 func New(h *host.Host, log *registrylog.Log, disk *Disk) *Recovery {
-	r := &Recovery{host: h, log: log, state: disk.state, earlyProgress: disk.earlyProgress, isVouched: disk.isVouched}
-	r.resume.disruptionMarker = disk.disruptionMarker
-	r.witness.received = make(map[topology.NodeID]wire.Progress)
-	h.Vector, h.RestoreID = &r.state.Fenced, &r.state.RestoreID
+	r := &Recovery{
+		host: h, log: log, witnessGroups: witness.NewGroups(h, log.Members), reports: witness.NewReports(h),
+		disk:         &ownDisk{host: h, log: log, state: disk.state, disruptionMarker: disk.disruptionMarker, isVouched: disk.isVouched},
+		addressCheck: addressCheck{host: h, members: log.Members}, proofPages: proofPages{host: h, proofs: log.Proofs},
+	}
+	r.reporter = witness.NewReporter(r.witnessGroups)
+	r.resume = witness.NewResumeDetector(r.reporter, r.reports)
+	r.incarnation = incarnation{host: h, disk: r.disk, reports: r.reports, reporter: r.reporter, earlyProgress: disk.earlyProgress}
+	r.resetRun(0) // A start that fails has a status too.
+	h.Vector, h.RestoreID = &r.disk.state.Fenced, &r.disk.state.RestoreID
 	return r
 }
 
 // Start begins the first recovery. mayLackRecords means that the store is empty, or that a salvage could not name its losses.
 func (r *Recovery) Start(records Records, mayLackRecords bool) {
-	s := &r.state
 	r.records = records
-	if r.host.Err() != nil {
-		return // The state may be incomplete, so it says nothing about the disk.
+	if r.disk.attachRecords(records, mayLackRecords); r.host.Err() == nil {
+		r.disk.loadEarlierReports(r.reports)
+		r.restartRecovery()
 	}
-	if s.KnownStale = s.KnownStale || mayLackRecords; s.KnownStale {
-		// This disk's restore order may have been abandoned. If the group has used it, so has a disk that is not stale.
-		s.RestoreID = 0
-	}
-	r.loadEarlierReports()
-	r.restartRecovery()
 }
-
-func (r *Recovery) saveState() { r.host.Put(stateKey, 0, &r.state) }
 
 // IsComplete reports whether the node is active, and no restore keeps it from serving.
 func (r *Recovery) IsComplete() bool {
-	return r.host.Active && !r.host.IsRestorePending() && !r.hasMissedRestore()
+	return r.host.Active && !r.host.IsRestorePending() && !r.disk.hasMissedRestore()
 }
 
 // IsBusy reports whether a recovery is running, whose resends need frequent ticks.
-func (r *Recovery) IsBusy() bool { return r.state.Recovering }
+func (r *Recovery) IsBusy() bool { return r.disk.state.Recovering }
 
 // IsFencing reports whether the running recovery has chosen its peers.
-func (r *Recovery) IsFencing() bool { return r.run.isFencing }
+func (r *Recovery) IsFencing() bool { return r.run.fencing.isStarted }
 
 // IsKnownStale reports whether the node recovers on a disk that lacks writes which it has acknowledged, and that no repair can supply.
-func (r *Recovery) IsKnownStale() bool { return r.state.KnownStale }
+func (r *Recovery) IsKnownStale() bool { return r.disk.state.KnownStale }
 
 // GetProgress returns the last incarnation that was active on the disk and, during a recovery, the position at which it stopped.
-func (r *Recovery) GetProgress() wire.Progress { return r.state.Progress }
+func (r *Recovery) GetProgress() wire.Progress { return r.disk.state.Progress }
 
 // GetIncarnation returns the incarnation that is active, or that the recovery has chosen.
-func (r *Recovery) GetIncarnation() quorum.Incarnation { return r.run.incarnation }
+func (r *Recovery) GetIncarnation() quorum.Incarnation { return r.incarnation.number }
 
 // ListStarted returns the incarnations that the disk has chosen since it was last active, oldest first.
-func (r *Recovery) ListStarted() []quorum.Incarnation { return r.state.Started }
+func (r *Recovery) ListStarted() []quorum.Incarnation { return r.disk.state.Started }
+
+// ListObservations returns the highest report that each node has sent to this process, in the order of the nodes.
+func (r *Recovery) ListObservations() []wire.Observation { return r.reports.ListObservations() }
 
 // Handle processes a message of this package's protocols and ignores any other.
 func (r *Recovery) Handle(from host.Peer, message wire.Message) {
@@ -169,9 +170,9 @@ func (r *Recovery) handleGroupMessage(from host.Peer, slot int, message wire.Mes
 	case *wire.Superseded:
 		r.handleSuperseded(from, m)
 	case *wire.AddressProbe:
-		r.handleAddressProbe(from, m)
+		r.addressCheck.handleAddressProbe(from, m, r.records.GetBoot())
 	case *wire.AddressInUse:
-		r.handleAddressInUse(from, m)
+		r.addressCheck.handleAddressInUse(from, m, r.records.GetBoot())
 	}
 }
 
@@ -179,14 +180,14 @@ func (r *Recovery) handleGroupMessage(from host.Peer, slot int, message wire.Mes
 func (r *Recovery) Flush() {
 	r.checkRegistryLog()
 	r.checkGrowth()
-	if r.state.Recovering {
+	if r.disk.state.Recovering {
 		r.driveRecovery()
 	}
 }
 
 // Tick handles timeouts and periodic work.
 func (r *Recovery) Tick() {
-	r.expireProofLists()
+	r.proofPages.expireLists()
 	r.sendReports()
-	r.probeOwnAddress()
+	r.addressCheck.probeOwnAddress(r.records.GetBoot(), r.IsBusy() && !r.IsFencing())
 }

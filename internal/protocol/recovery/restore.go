@@ -30,18 +30,32 @@ func (r *Recovery) BeginRestore(signed authority.Signed) error {
 		// The logged restore would count as this one's seal.
 		return fmt.Errorf("restore order has ID %d, expected one above the logged restore %d", order.ID, logged)
 	}
-	r.state.RestoreID, r.state.OrderID = max(r.state.RestoreID, order.ID), max(r.state.OrderID, order.ID)
-	r.raiseIncarnation(&r.state.Reserved[r.host.Slot], quorum.Incarnation(order.MinIncarnation))
+	r.disk.addRestoreOrder(&order)
 	r.log.ObserveRestoreOrder(order.ID)
-	if r.host.Active && r.run.incarnation < max(r.getIncarnationFloor(), quorum.Incarnation(order.MinIncarnation)) {
+	if r.host.Active && r.incarnation.number < max(r.disk.getIncarnationFloor(), quorum.Incarnation(order.MinIncarnation)) {
 		r.restartRecovery()
 	}
-	if r.state.Recovering {
-		r.run.restoreID = max(r.run.restoreID, order.ID)
-	}
-	r.saveState()
+	r.disk.permitStaleDisks(order.ID)
 	return nil
 }
+
+func (d *ownDisk) addRestoreOrder(order *registry.RestoreOrder) {
+	d.state.RestoreID, d.state.OrderID = max(d.state.RestoreID, order.ID), max(d.state.OrderID, order.ID)
+	d.raiseReservation(d.host.Slot, quorum.Incarnation(order.MinIncarnation))
+}
+
+// permitStaleDisks applies an added order to the running recovery, if any, and stores it.
+func (d *ownDisk) permitStaleDisks(orderID uint64) {
+	if d.state.Recovering {
+		d.restoreID = max(d.restoreID, orderID)
+	}
+	d.saveState()
+}
+
+// HasRestoreOrder reports whether an order permits the running recovery to use stale disks.
+func (d *ownDisk) HasRestoreOrder() bool { return d.restoreID != 0 }
+
+func (d *ownDisk) isRestoring() bool { return d.HasRestoreOrder() || d.host.IsRestorePending() }
 
 // getIncarnationFloor returns the group's latest restore ID as an incarnation.
 //
@@ -49,28 +63,28 @@ func (r *Recovery) BeginRestore(signed authority.Signed) error {
 // can name higher ones than the running nodes have. Every incarnation after a
 // restore exceeds the floor and the order's MinIncarnation, and every earlier one is below
 // one of them (see registry.MinRestoreIDStep). Such a backup is then an ordinary old disk.
-func (r *Recovery) getIncarnationFloor() quorum.Incarnation {
-	return quorum.Incarnation(max(r.state.RestoreID, r.host.Registry.Groups.GetRestoreID(r.host.Group)))
+func (d *ownDisk) getIncarnationFloor() quorum.Incarnation {
+	return quorum.Incarnation(max(d.state.RestoreID, d.host.Registry.Groups.GetRestoreID(d.host.Group)))
 }
 
-func (r *Recovery) buildLogHead(receiver topology.GroupID) wire.LogHead {
-	return wire.LogHead{Checkpoint: r.host.Registry.Checkpoint(), RestoreID: r.host.Registry.Groups.GetRestoreID(receiver)}
+func (d *ownDisk) buildLogHead(receiver topology.GroupID) wire.LogHead {
+	return wire.LogHead{Checkpoint: d.host.Registry.Checkpoint(), RestoreID: d.host.Registry.Groups.GetRestoreID(receiver)}
 }
 
 // isAbandoned reports whether a log has forked from this node's before the group's last restore. Its disk may have
 // fences of incarnations that the restore did not know and does not exceed, which would mark every intact disk as stale.
 // The reply then counts as lost, until its sender has set that disk aside. A recovering node treats a log with a
 // later restore in the same way until it has that log, because the restore may be a rehearsed one. So does an active node, if that disk is known stale.
-func (r *Recovery) isAbandoned(head wire.LogHead, isKnownStale bool) bool {
-	state, size := r.host.Registry, head.Checkpoint.Size
-	restoreID := state.Groups.GetRestoreID(r.host.Group)
+func (d *ownDisk) isAbandoned(head wire.LogHead, isKnownStale bool) bool {
+	state, size := d.host.Registry, head.Checkpoint.Size
+	restoreID := state.Groups.GetRestoreID(d.host.Group)
 	isPrefix := size <= state.Size() && state.CheckpointAt(size) == head.Checkpoint
-	return !isPrefix && (head.RestoreID < restoreID || head.RestoreID > restoreID && (isKnownStale || !r.host.Active))
+	return !isPrefix && (head.RestoreID < restoreID || head.RestoreID > restoreID && (isKnownStale || !d.host.Active))
 }
 
 // hasMissedRestore reports whether the log has a restore that came after the disk's last active incarnation, and whose order did not
 // name the disk. Another disk then took the node's place, and its fences may all be on owners that are down.
-func (r *Recovery) hasMissedRestore() bool {
-	s, logged := &r.state, r.host.Registry.Groups.GetRestoreID(r.host.Group)
+func (d *ownDisk) hasMissedRestore() bool {
+	s, logged := &d.state, d.host.Registry.Groups.GetRestoreID(d.host.Group)
 	return logged > s.OrderID && uint64(s.Progress.Incarnation) < logged
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/membership"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
@@ -16,13 +17,17 @@ import (
 // copy reserves no incarnation, and therefore fences nothing. The probe only lets
 // it exit with a reason. See journal/decisions/stray-copies.md.
 type addressCheck struct {
+	host    *host.Host
+	members *membership.View
 	// isProbing means that no reservation reply has arrived for addressProbeInterval.
 	isProbing bool
 	nextProbe time.Time
 }
 
-func (c *addressCheck) postponeProbe(now time.Time) {
-	*c = addressCheck{nextProbe: now.Add(addressProbeInterval)}
+func (c *addressCheck) resetProbe() { c.isProbing, c.nextProbe = false, time.Time{} }
+
+func (c *addressCheck) postponeProbe() {
+	c.isProbing, c.nextProbe = false, c.host.Now.Add(addressProbeInterval)
 }
 
 // getAddressedPeer returns the process at the address of from's node in the
@@ -30,41 +35,41 @@ func (c *addressCheck) postponeProbe(now time.Time) {
 func getAddressedPeer(from host.Peer) host.Peer { return host.Peer{Node: from.Node} }
 
 // describeAddress returns a suffix for the status of a node that lacks answers from its peers.
-func (r *Recovery) describeAddress() string {
-	if r.log.Members.MayLackAddressBook() {
+func (c *addressCheck) describeAddress() string {
+	if c.members.MayLackAddressBook() {
 		return "; a peer at an unknown address has a newer address book, so run `qcmesh topology activate`"
 	}
-	book := r.log.Members.GetAddressBook()
-	if r.host.ID.IsAdded() && book.Growth < topology.GrowthCounted {
+	book := c.members.GetAddressBook()
+	if c.host.ID.IsAdded() && book.Growth < topology.GrowthCounted {
 		return "; its group counts it once `qcmesh topology grow` has seen every added node"
 	}
-	own := book.Find(r.host.ID)
-	if !r.addressCheck.isProbing || own == nil {
+	own := book.Find(c.host.ID)
+	if !c.isProbing || own == nil {
 		return ""
 	}
 	return "; peers answer at " + own.Peer + ", which must lead to this process"
 }
 
-func (r *Recovery) probeOwnAddress() {
-	h, check := r.host, &r.addressCheck
-	switch {
-	case !r.state.Recovering || r.run.isFencing || check.nextProbe.IsZero():
-		check.postponeProbe(h.Now)
-	case h.IsDue(check.nextProbe):
-		check.isProbing, check.nextProbe = true, h.Now.Add(addressProbeInterval)
-		h.SendToOwnAddress(&wire.AddressProbe{Boot: r.records.GetBoot()})
+// probeOwnAddress runs at each tick. isReserving means that a recovery waits for reservations.
+func (c *addressCheck) probeOwnAddress(boot wire.BootID, isReserving bool) {
+	switch h := c.host; {
+	case !isReserving || c.nextProbe.IsZero():
+		c.postponeProbe()
+	case h.IsDue(c.nextProbe):
+		c.isProbing, c.nextProbe = true, h.Now.Add(addressProbeInterval)
+		h.SendToOwnAddress(&wire.AddressProbe{Boot: boot})
 	}
 }
 
-func (r *Recovery) handleAddressProbe(from host.Peer, m *wire.AddressProbe) {
-	if h := r.host; from.Node == h.ID && m.Boot != r.records.GetBoot() && h.Active {
+func (c *addressCheck) handleAddressProbe(from host.Peer, m *wire.AddressProbe, boot wire.BootID) {
+	if h := c.host; from.Node == h.ID && m.Boot != boot && h.Active {
 		h.Logger.Warn("another copy of this node has started at another address; it is told to exit")
 		h.Send(from, &wire.AddressInUse{AddressProbe: *m})
 	}
 }
 
-func (r *Recovery) handleAddressInUse(from host.Peer, m *wire.AddressInUse) {
-	if h := r.host; from.Node == h.ID && m.Boot == r.records.GetBoot() && r.addressCheck.isProbing {
+func (c *addressCheck) handleAddressInUse(from host.Peer, m *wire.AddressInUse, boot wire.BootID) {
+	if h := c.host; from.Node == h.ID && m.Boot == boot && c.isProbing {
 		h.Fail(fmt.Errorf("another process is active at the address of %s in the address book: %w", h.ID, host.ErrSuperseded))
 	}
 }

@@ -2,7 +2,6 @@ package recovery
 
 import "time"
 
-// Recovery (attempt.go).
 const (
 	// recoveryResendInterval is short because peers that start together miss each other's first requests.
 	recoveryResendInterval = 100 * time.Millisecond
@@ -27,17 +26,4 @@ const (
 	uncheckedLogTimeout = 2 * time.Second
 	// stopScanPageSize is the number of summaries that hasLoggedStopAfter reads at once.
 	stopScanPageSize = 4096
-)
-
-// Progress reports and witnesses (witness.go).
-const (
-	// reportInterval bounds the rollback that witnesses can miss.
-	reportInterval = 250 * time.Millisecond
-	// repeatInterval separates the repeats of an unchanged report, which repair a lost one.
-	// Each goes to one peer and one witness.
-	repeatInterval = time.Second
-	// reconnectionQueryTimeout bounds the wait for witnesses whose links are broken but not yet closed.
-	reconnectionQueryTimeout = time.Second
-	// maxKnownReportCount bounds the incarnations of one owner whose reports a node of its group remembers.
-	maxKnownReportCount = 8
 )

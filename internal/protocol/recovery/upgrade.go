@@ -8,6 +8,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/recovery/witness"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
@@ -111,20 +112,20 @@ func (d *Disk) upgradeState(h *host.Host, anchored []wire.Progress) {
 }
 
 // loadEarlierReports lets the reports that an earlier release has stored count once more, in the start that upgrades their disk.
-func (r *Recovery) loadEarlierReports() {
-	h := r.host
+func (d *ownDisk) loadEarlierReports(reports *witness.Reports) {
+	h := d.host
 	var earlier earlierState
-	if !r.state.IsUpgrading || r.state.KnownStale || !h.Load(earlierStateKey, &earlier) {
+	if !d.state.IsUpgrading || d.state.KnownStale || !h.Load(earlierStateKey, &earlier) {
 		return
 	}
 	for _, observation := range earlier.observations {
 		if observation.Node != h.ID {
-			r.witness.received[observation.Node] = observation.Progress
+			reports.AddStored(observation)
 		}
 	}
-	if own := r.log.Members.GetAddressBook().Find(h.ID); own != nil {
+	if own := d.log.Members.GetAddressBook().Find(h.ID); own != nil {
 		retired := own.MinProgress
-		r.witness.addKnownReport(h.Slot, wire.Progress{Incarnation: quorum.Incarnation(retired.Incarnation), Position: storage.Position(retired.Position)})
+		reports.AddKnown(h.Slot, wire.Progress{Incarnation: quorum.Incarnation(retired.Incarnation), Position: storage.Position(retired.Position)})
 	}
 }
 

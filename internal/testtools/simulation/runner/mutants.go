@@ -17,7 +17,7 @@ var mutants = []mutant{
 		{"model/quorum/quorum.go", "t.incarnations[slot] >= t.fenced[slot]", "true"},
 	}},
 	{"acceptor states joined by highest promise", []edit{
-		{"protocol/recovery/acceptor.go", "r.log.Acceptor.JoinState(&register)", "r.log.Acceptor.AdoptHighestPromise(&register)"},
+		{"protocol/recovery/acceptor.go", "c.own.JoinState(&register)", "c.own.AdoptHighestPromise(&register)"},
 		{"protocol/paxos/acceptor.go", "// HandleProposal answers", `
 func (a *Acceptor) AdoptHighestPromise(other *wire.AcceptorState) {
 	if state := a.advanceRegister(); other.Index == state.Index && state.Promised.IsBefore(other.Promised) {
@@ -32,7 +32,7 @@ func (a *Acceptor) AdoptHighestPromise(other *wire.AcceptorState) {
 		{"protocol/paxos/proposer.go", ", Incarnation: h.Vector[h.Slot]", ""},
 	}},
 	{"copying from a superseded peer that still runs", []edit{
-		{"protocol/recovery/attempt.go", "s.Fenced[slot] > a.reservations[slot].Incarnation", "false && s.Fenced[slot] > 0"},
+		{"protocol/recovery/fencing.go", " || f.peers.HasSupersededPeer()", ""},
 	}},
 	{"a copied vote acknowledged below the promise", []edit{
 		{"protocol/paxos/proposer.go", "m.State.Promised != request.Ballot", "m.State.Promised != request.Ballot && m.State.Accepted != request.Ballot"},
@@ -48,8 +48,7 @@ func (a *Acceptor) AdoptHighestPromise(other *wire.AcceptorState) {
 		{"protocol/paxos/proposer.go", "p.prepared = wire.Ballot{}", ""},
 	}},
 	{"no check that a peer is unchanged since the reservation", []edit{
-		{"protocol/recovery/reserve.go", "m.Incarnation != a.reservations[slot].Incarnation", "false"},
-		{"protocol/recovery/reserve.go", "a.reservations[slot].OwnerState = m.OwnerState", ""},
+		{"protocol/recovery/reserve.go", "!a.peers.UpdateOwner(slot, m.OwnerState)", "false"},
 	}},
 	{"no barrier", []edit{
 		{"protocol/barrier/tracker.go", "range pending.Groups", "range pending.Groups[:0]"},
@@ -76,8 +75,7 @@ func (a *Acceptor) AdoptHighestPromise(other *wire.AcceptorState) {
 	for _, id := range m.FurtherIDs {`},
 	}},
 	{"fencing at the reservation", []edit{
-		{"protocol/recovery/reserve.go", "r.raiseIncarnation(&r.state.Reserved[slot], m.Incarnation)",
-			"r.raiseIncarnation(&r.state.Reserved[slot], m.Incarnation); r.raiseIncarnation(&r.state.Fenced[slot], m.Incarnation)"},
+		{"protocol/recovery/reserve.go", "r.disk.raiseReservation(slot, m.Incarnation)", "r.disk.raiseReservation(slot, m.Incarnation); r.disk.raiseFence(slot, m.Incarnation)"},
 	}},
 	{"a refusal on conflicts that a minority holds", []edit{
 		{"protocol/coordinator/decide.go", "used&^conflicting == 0", "used&^conflicting == 0 || true"},
@@ -118,7 +116,7 @@ func (a *Acceptor) AdoptHighestPromise(other *wire.AcceptorState) {
 		{"model/registry/table.go", "next.stored.pruned != row.closure.Value().stored.pruned", "next.logged.pruned != row.closure.Value().logged.pruned"},
 	}},
 	{"no witnesses", []edit{
-		{"protocol/recovery/witness.go", "for offset := range witnessCount {", "for offset := range witnessCount * 0 {"},
+		{"protocol/recovery/witness/reporter.go", "for offset := range witnessCount {", "for offset := range witnessCount * 0 {"},
 	}},
 	{"serving before a restore's seals", []edit{
 		{"protocol/recovery/recovery.go", " && !r.host.IsRestorePending()", ""},

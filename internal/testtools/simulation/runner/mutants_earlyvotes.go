@@ -2,11 +2,10 @@ package main
 
 func init() {
 	const (
-		recovery = "protocol/recovery/earlyvotes.go"
-		keys     = "protocol/replica/earlyvotes.go"
-		rounds   = "protocol/replica/roundscan.go"
-		keyCopy  = "protocol/replica/keycopy.go"
-		merge    = "protocol/replica/merge.go"
+		keys    = "protocol/replica/earlyvotes.go"
+		rounds  = "protocol/replica/roundscan.go"
+		keyCopy = "protocol/replica/keycopy.go"
+		merge   = "protocol/replica/merge.go"
 	)
 	mutants = append(mutants,
 		mutant{"early: the highest round counts as new", []edit{{keys, "key.Round > highest", "key.Round >= highest"}}},
@@ -19,7 +18,7 @@ func init() {
 		mutant{"early: a merge after a failed copy", []edit{{merge, "!r.IsServingKey(m.Key) || ", "!r.IsVoting() || "}}},
 		mutant{"early: a read after a failed copy", []edit{{merge, "if !r.IsServingKey(m.Key) {", "if !r.IsVoting() {"}}},
 		mutant{"early: a half-filled disk is trusted", []edit{
-			{"protocol/recovery/reserve.go", "\tif r.host.Active ||", "\tif r.IsVotingEarly() {\nowner.Trust = quorum.Trusted\n}\nif r.host.Active ||"},
+			{"protocol/recovery/incarnation.go", "\tif i.host.Active ||", "\tif i.mayVoteEarly() {\nowner.Trust = quorum.Trusted\n}\nif i.host.Active ||"},
 		}},
 		mutant{"early: the keys outlast their incarnation", []edit{
 			{keys, "r.earlyKeys = nil", ""},
@@ -30,9 +29,9 @@ func init() {
 		mutant{"early: rounds without their sender's prunes", []edit{
 			{"protocol/replica/source.go", "\t\th.Send(from, reply)", "if _, isRounds := reply.(*wire.RoundScanReply); isRounds {\nheader.Dependency = h.DependOn(0)\n}\nh.Send(from, reply)"},
 		}},
-		mutant{"early: votes during a restore", []edit{{recovery, "return r.run.restoreID != 0 || r.host.IsRestorePending()", "return false"}}},
-		mutant{"early: a vote with a successor's incarnation", []edit{{recovery, "r.getHighestIncarnation() <= a.incarnation && ", ""}}},
+		mutant{"early: votes during a restore", []edit{{"protocol/recovery/restore.go", "return d.HasRestoreOrder() || d.host.IsRestorePending()", "return false"}}},
+		mutant{"early: a vote with a successor's incarnation", []edit{{"protocol/recovery/earlyvotes.go", "!i.isSuperseded() && ", ""}}},
 		mutant{"early: endorsements take their vector later", []edit{{merge, "h.Active && reply.Endorsed", "reply.Endorsed"}}},
-		mutant{"early: votes outlast the disk's trust", []edit{{"protocol/recovery/trust.go", "r.endEarlyVotes()", ""}}},
+		mutant{"early: votes outlast the disk's trust", []edit{{"protocol/recovery/trust.go", "r.incarnation.endEarlyVotes()", ""}}},
 	)
 }

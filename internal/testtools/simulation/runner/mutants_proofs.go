@@ -9,7 +9,7 @@ func init() {
 			{"protocol/paxos/acceptor.go", "isPhase2 && state.Promised == m.Ballot", "false"},
 		}},
 		mutant{"a recovery that ignores unlogged proofs", []edit{
-			{"protocol/recovery/proofpages.go", "r.log.Proofs.ListUnloggedProofs()", "nil"},
+			{"protocol/recovery/proofpages.go", "p.proofs.ListUnloggedProofs()", "nil"},
 		}},
 		mutant{"an owner that ignores its own unlogged proofs", []edit{
 			{"protocol/replica/merge.go", "unlogged := r.log.Proofs.GetUnlogged(epoch)", "unlogged := m.Unlogged"},

@@ -2,6 +2,6 @@ package main
 
 func init() {
 	mutants = append(mutants, mutant{"a recovery from peers that were resumed too", []edit{
-		{"protocol/recovery/peerset.go", "}) &^ r.getResumedPeers()", "})"},
+		{"protocol/recovery/peerset/set.go", "}) &^ s.GetResumedPeers()", "})"},
 	}})
 }

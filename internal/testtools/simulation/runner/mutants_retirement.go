@@ -1,10 +1,10 @@
 package main
 
 func init() {
-	const witness, groups = "protocol/recovery/witness.go", "protocol/membership/neighbors.go"
+	const groups = "protocol/membership/neighbors.go"
 	mutants = append(mutants,
 		mutant{"retirement: reports that go to group 0 instead of the next group", []edit{
-			{witness, "int(group) >= r.host.GetGroupCount()", "group != r.host.Group+1 || int(group) >= r.host.GetGroupCount()"},
+			{"protocol/recovery/witness/groups.go", "int(group) >= g.host.GetGroupCount()", "group != g.host.Group+1 || int(group) >= g.host.GetGroupCount()"},
 		}},
 		mutant{"retirement: gossip to retired groups", []edit{{groups, "!book.IsRetired(v.host.Layout, group)", "true"}}},
 		mutant{"retirement: a barrier that skips the group after a retired one", []edit{

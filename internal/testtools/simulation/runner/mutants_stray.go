@@ -11,17 +11,17 @@ func init() {
 		}},
 		mutant{"witness replies for a copy at any address", []edit{
 			trustEveryLink,
-			{"protocol/recovery/witnessquery.go", "from = getAddressedPeer(from)", ""},
+			{"protocol/recovery/reports.go", "from = getAddressedPeer(from)", ""},
 		}},
 		mutant{"a recovering node that supersedes its peers", []edit{
-			{"protocol/recovery/witness.go", "case !h.Active || m.IsEarly:", "case m.IsEarly:"},
+			{"protocol/recovery/reports.go", "case !h.Active || m.IsEarly:", "case m.IsEarly:"},
 		}},
 		mutant{"a recovering node that restarts a majority", []edit{
-			{"protocol/recovery/fenced.go", "fenced.Count() < h.Layout.Majority() && ", ""},
+			{"protocol/recovery/peerset/set.go", "fenced.Count() < h.Layout.Majority() && ", ""},
 		}},
 		mutant{"incarnations that a restore does not raise", []edit{
 			{"protocol/recovery/restore.go", "return quorum.Incarnation(max(", "return 0 * quorum.Incarnation(max("},
-			{"protocol/recovery/peerset.go", "max(r.state.Fenced[slot], floor)", "max(r.state.Fenced[slot], 0*floor)"},
+			{"protocol/recovery/peerset/set.go", "max(s.host.Vector[slot], floor)", "max(s.host.Vector[slot], 0*floor)"},
 		}},
 		mutant{"a split view on a recovering node's log", []edit{
 			{"protocol/registrylog/fork.go", "case m.RestoreID == ownRestoreID && m.Active:", "case m.RestoreID == ownRestoreID:"},
