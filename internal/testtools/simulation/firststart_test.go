@@ -172,3 +172,32 @@ func TestGroupWhoseFirstStartWaitsForAnotherNamesTheCommands(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// Each group looks like one that has lost every epoch: its stale disks may be from before the first, and its new ones installed again.
+func TestGroupsWithNewAndStaleDisksHoldUntilARestore(t *testing.T) {
+	t.Parallel()
+	if err := catchViolation(func() {
+		s := startInterruptedFirstStart(t, 3, 3)
+		stale := slices.Concat(s.getOwners(0)[:3], s.getOwners(1)[:3])
+		backups := collectImages(stale)
+		s.crashAllNodes()
+		s.startAllNodes()
+		s.runFor(longWait)
+		s.crashAllNodes()
+		for index, n := range stale {
+			n.replaceData(backups[index])
+		}
+		s.startAllNodes()
+		s.runFor(longWait)
+		s.sendStatement(s.signStatement(false))
+		s.requireNoFirstStart(s.nodes...)
+		s.requireTrust(quorum.Stale, stale...)
+		for _, n := range s.nodes {
+			s.requireWaitCause(n, "`qcmesh restore --all`")
+		}
+		s.restoreMesh()
+		s.waitUntilSettled()
+	}); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -82,6 +82,7 @@ func TestOwnersCheckFewPrecheckedCertificatesAndCopyNone(t *testing.T) {
 	runScenario(t, 6, 1, func(s *scenario) {
 		const certificateCount = 50
 		client, fetchCount, submitted := s.addPrecheckingService(), 0, certificateX
+		intervals := s.listIntervals()
 		s.dateEpoch()
 		s.runFor(longWait)
 		s.network.onSend = func(p *packet) {
@@ -89,7 +90,6 @@ func TestOwnersCheckFewPrecheckedCertificatesAndCopyNone(t *testing.T) {
 				fetchCount++
 			}
 		}
-		intervals := s.listIntervals()
 		for range certificateCount {
 			submitted = s.moveToUnusedRound(submitted)
 			s.requireReason(client.submit(submitted), certificate.ReasonQuorumMet)
