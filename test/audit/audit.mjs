@@ -1,10 +1,10 @@
 // Records a run of a real mesh under faults and checks the record. See README.md.
 import { execFileSync } from 'node:child_process';
-import { appendFileSync } from 'node:fs';
 import fs from 'node:fs/promises';
 import os from 'node:os';
 import { resolve } from 'node:path';
 import { parseArgs } from 'node:util';
+import { printResult, runAndExit, writeRecord } from './driver.mjs';
 import { Faults } from './faults.mjs';
 import { MAX_NODE_COUNT, Mesh } from './mesh.mjs';
 import { Model } from './model.mjs';
@@ -13,11 +13,9 @@ import { MISTAKES, Operator } from './operator.mjs';
 import { findViolations } from './promises.mjs';
 import { Random } from './random.mjs';
 import { checkReceiptsOffline } from './receipts.mjs';
-import { summarizeRun } from './summary.mjs';
 import { Workload } from './workload.mjs';
 
 const INTEGER_DEFAULTS = { seed: 1, duration: 60, nodes: 18, replicas: 6, rate: 200, spray: 5000 };
-const MAX_PRINTED_VIOLATIONS = 20;
 
 function parseOptions() {
   const names = [...Object.keys(INTEGER_DEFAULTS), 'binary', 'relay', 'check', 'output'];
@@ -64,9 +62,7 @@ async function recordRun(options, directory) {
   await mesh.stopResuming();
   await mesh.stopNodes(mesh.nodes);
   checkReceiptsOffline(mesh);
-  const file = await fs.open(`${directory}/record.jsonl`, 'w');
-  for (const event of mesh.events) appendFileSync(file.fd, `${JSON.stringify(event)}\n`);
-  await file.close();
+  writeRecord(directory, mesh.events);
   return mesh.events;
 }
 
@@ -79,11 +75,7 @@ async function readRecord(path) {
 // Returns whether the record keeps every promise and the checker catches every mutation of it.
 function checkRecord(events) {
   const model = new Model(events);
-  for (const [name, values] of Object.entries(summarizeRun(model))) console.log(`${name}: ${JSON.stringify(values)}`);
-  const violations = findViolations(model);
-  for (const violation of violations.slice(0, MAX_PRINTED_VIOLATIONS)) console.log(`violation: ${JSON.stringify(violation)}`);
-  console.log(`${violations.length} violations in ${events.length} events`, ...new Set(violations.map(({ promise }) => promise)));
-  if (violations.length > 0) return false;
+  if (!printResult(model, findViolations(model))) return false;
   const results = runMutations(events);
   const missed = results.filter((result) => !result.isCaught);
   for (const { promise, description } of missed) console.log(`check ${promise} missed a doctored record: ${description}`);
@@ -101,11 +93,4 @@ async function runAudit(options) {
   return hasPassed;
 }
 
-// process.exit runs the handler that kills the nodes; a signal's default action would not.
-for (const signal of ['SIGINT', 'SIGTERM', 'SIGHUP']) process.on(signal, () => process.exit(2));
-try {
-  process.exit((await runAudit(parseOptions())) ? 0 : 1);
-} catch (error) {
-  console.error(error);
-  process.exit(2);
-}
+await runAndExit(() => runAudit(parseOptions()));

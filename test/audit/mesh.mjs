@@ -70,9 +70,16 @@ export class Mesh {
     Object.assign(this, { binary, relayBinary, directory, foreignDirectory: `${directory}-foreign`, groupSize, areAnchorsDeclared });
     this.majority = Math.floor(groupSize / 2) + 1;
     this.recordEvent('layout', { groupSize });
-    this.nodes = createArray(nodeCount, (index) => `node-${index}`)
-      .map((id) => ({ id, path: 'json', directory: `${directory}/nodes/${id}`, dataDirectory: `${directory}/nodes/${id}/data` }));
+    this.nodes = createArray(nodeCount, (index) => this.describeNode(`node-${index}`));
     this.groups = createArray(nodeCount / groupSize, (index) => this.nodes.slice(index * groupSize, (index + 1) * groupSize));
+  }
+
+  describeNode(id) {
+    return { id, path: 'json', directory: `${this.directory}/nodes/${id}`, dataDirectory: `${this.directory}/nodes/${id}/data` };
+  }
+
+  setEndpoint(node, endpoint) {
+    node.sendCall = (method, request) => this.client.postJson(`https://${endpoint}/qcmesh.v1.VerifierService/${method}`, request);
   }
 
   async startMesh() {
@@ -85,8 +92,8 @@ export class Mesh {
     this.client = new Client(`${this.directory}/client`);
     const { endpoints } = JSON.parse(fs.readFileSync(`${this.directory}/client/config.json`));
     for (const [index, node] of this.nodes.entries()) {
-      node.sendCall = (method, request) => this.client.postJson(`https://${endpoints[index]}/qcmesh.v1.VerifierService/${method}`, request);
-      await this.network.startProxy(node, basePort + 3 * this.nodes.length + index);
+      this.setEndpoint(node, endpoints[index]);
+      await this.network?.startProxy(node, basePort + 3 * this.nodes.length + index);
     }
     if (!this.areAnchorsDeclared) this.#startResuming();
     this.startNodes(this.nodes);

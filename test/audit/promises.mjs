@@ -88,9 +88,12 @@ function* checkMessageCount(model) {
   const limit = certificateCount * MAX_MESSAGES_PER_CERTIFICATE + nodeSeconds * MAX_BACKGROUND_MESSAGES_PER_NODE_SECOND;
   if (messageCount > limit) yield [{}, `${messageCount} peer messages for ${certificateCount} certificates, limit ${limit}`];
   const [{ groupSize }] = model.eventsByType.get('layout');
+  const [growth] = model.eventsByType.get('growth');
   for (const read of model.reads) {
     const { owners } = read.response;
-    if (owners.length !== groupSize || !model.findOwners(read).every((owner, slot) => owner === owners[slot])) yield [read, `owners are [${owners}], expected the same ${groupSize} in every read`];
+    const sizes = [getCertainView(read), getPossibleView(read)].map((view) => groupSize + (growth && view(growth) ? 1 : 0));
+    const hasSameOwners = model.findOwners(read).slice(0, owners.length).every((owner, slot) => owner === owners[slot]);
+    if (!sizes.includes(owners.length) || !hasSameOwners) yield [read, `owners are [${owners}], expected the same ${sizes[0]} in every read`];
   }
 }
 

@@ -5,9 +5,8 @@ import { fileURLToPath } from 'node:url';
 
 const INDEPENDENT_CHECKER = fileURLToPath(new URL('../../receipt/testdata/check.mjs', import.meta.url));
 
-export function checkReceiptsOffline(mesh) {
+export function checkReceiptsOffline(mesh, caPath = `${mesh.directory}/client/ca.pem`) {
   const directory = `${mesh.directory}/receipts`;
-  const caPath = `${mesh.directory}/client/ca.pem`;
   const receipts = mesh.events.map((event) => event.response?.receipt).filter(Boolean);
   fs.mkdirSync(directory);
   const runCheckers = (contents, isAltered) => {

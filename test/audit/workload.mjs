@@ -121,6 +121,11 @@ export class Workload {
     return { ...statement, signatures: this.random.drawSample(members, signerCount).map((member) => signStatement(member, statement)) };
   }
 
+  createCertificate() {
+    const release = this.createRelease();
+    return this.signRelease(release, release.members.length);
+  }
+
   sendCertificate(certificate) {
     const includeReceipt = this.random.drawInteger(1, REQUESTS_PER_RECEIPT) === 1;
     return this.mesh.callMethod(this.drawTarget(), 'Verify', { certificate, includeReceipt });
@@ -131,6 +136,10 @@ export class Workload {
       const { response } = await this.mesh.callMethod(target ?? (method === 'Verify' ? this.drawTarget() : this.drawJsonTarget()), method, request);
       return response && response.verdict !== 'VERDICT_HOLD';
     });
+  }
+
+  waitUntilServicesDecide(services = this.mesh.services) {
+    return Promise.all(services.flatMap((service) => createArray(6, () => this.callUntilDecided('Verify', { certificate: this.createCertificate() }, service))));
   }
 
   probeCommittees(committees) {

@@ -2,32 +2,19 @@
 import { execFileSync, spawnSync } from 'node:child_process';
 import fs from 'node:fs';
 import { resolve } from 'node:path';
-import { parseArgs } from 'node:util';
+import { parseScenarioOptions, printResult, runAndExit, writeRecord } from '../driver.mjs';
 import { Faults } from '../faults.mjs';
 import { Model } from '../model.mjs';
 import { findViolations } from '../promises.mjs';
-import { createArray, Random } from '../random.mjs';
+import { Random } from '../random.mjs';
 import { checkReceiptsOffline } from '../receipts.mjs';
-import { summarizeRun } from '../summary.mjs';
 import { Workload } from '../workload.mjs';
 import { MachineMesh } from './machines.mjs';
 import { RevocationLoad } from './revocations.mjs';
 import { SCENARIOS, Scenarios } from './scenarios.mjs';
 
 const ACTION_RATE = 50;
-const MAX_PRINTED_VIOLATIONS = 20;
 const NAMESPACE_MARKER = 'QCMESH_AUDIT_HAS_NAMESPACES';
-
-function parseOptions() {
-  const defaults = { binary: '', relay: '', output: '', seed: '1', replicas: '6', scenarios: SCENARIOS.join() };
-  const stringOptions = Object.fromEntries(Object.entries(defaults).map(([name, value]) => [name, { type: 'string', default: value }]));
-  const { values } = parseArgs({ options: { ...stringOptions, 'undeclared-anchors': { type: 'boolean' } } });
-  for (const name of Object.keys(defaults)) if (!values[name]) throw new Error(`--${name} is required`);
-  if (!['5', '6'].includes(values.replicas)) throw new Error(`--replicas is ${values.replicas}, expected 5 or 6`);
-  const scenarios = values.scenarios.split(',');
-  for (const name of scenarios) if (!SCENARIOS.includes(name)) throw new Error(`--scenarios has "${name}", expected some of ${SCENARIOS}`);
-  return { ...values, scenarios, replicas: Number(values.replicas) };
-}
 
 // The mounts and packet filters end with the namespaces.
 function runInNamespaces() {
@@ -58,7 +45,7 @@ async function recordRun(options) {
       await scenarios[name](group);
       const end = performance.now();
       await mesh.waitUntilReady(mesh.nodes);
-      await Promise.all(mesh.services.flatMap((service) => createArray(6, () => workload.callUntilDecided('Verify', { certificate: scenarios.createCertificate() }, service))));
+      await workload.waitUntilServicesDecide();
       console.log(`${name}: every path decides ${Math.round(performance.now() - end)} ms after its end`);
     }
   };
@@ -80,8 +67,7 @@ async function recordRun(options) {
   } catch (error) {
     mesh.recordEvent('failure', { message: `${error.stack}\n${error.stdout ?? ''}` });
   }
-  const file = fs.openSync(`${directory}/record.jsonl`, 'w');
-  for (const event of mesh.events) fs.appendFileSync(file, `${JSON.stringify(event)}\n`);
+  writeRecord(directory, mesh.events);
   return mesh.events;
 }
 
@@ -94,22 +80,9 @@ function findUnsyncedAcceptances(model) {
   })).map(({ key, start }) => ({ promise: 'P1', message: 'accepted while no majority could sync', key, start }));
 }
 
-function checkRecord(events) {
-  const model = new Model(events);
-  for (const [name, values] of Object.entries(summarizeRun(model))) console.log(`${name}: ${JSON.stringify(values)}`);
-  const violations = [...findViolations(model), ...findUnsyncedAcceptances(model)];
-  for (const violation of violations.slice(0, MAX_PRINTED_VIOLATIONS)) console.log(`violation: ${JSON.stringify(violation)}`);
-  console.log(`${violations.length} violations in ${model.calls.length} Verify calls`);
-  return violations.length === 0;
-}
-
-// process.exit runs the handlers that kill the nodes and thaw their disks; a signal's default action would not.
-for (const signal of ['SIGINT', 'SIGTERM', 'SIGHUP']) process.on(signal, () => process.exit(2));
-try {
-  const options = parseOptions();
+await runAndExit(async () => {
+  const options = parseScenarioOptions(['binary', 'relay', 'output'], SCENARIOS);
   if (!process.env[NAMESPACE_MARKER]) process.exit(runInNamespaces());
-  process.exit(checkRecord(await recordRun(options)) ? 0 : 1);
-} catch (error) {
-  console.error(error);
-  process.exit(2);
-}
+  const model = new Model(await recordRun(options));
+  return printResult(model, [...findViolations(model), ...findUnsyncedAcceptances(model)]);
+});

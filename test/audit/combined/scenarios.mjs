@@ -23,13 +23,8 @@ export class Scenarios {
     Object.assign(this, { mesh, faults, workload, revocations, random });
   }
 
-  createCertificate() {
-    const release = this.workload.createRelease();
-    return this.workload.signRelease(release, release.members.length);
-  }
-
   #sendToEach(services, callCount) {
-    return Promise.all(services.flatMap((service) => createArray(callCount, () => this.mesh.callMethod(service, 'Verify', { certificate: this.createCertificate() }))));
+    return Promise.all(services.flatMap((service) => createArray(callCount, () => this.mesh.callMethod(service, 'Verify', { certificate: this.workload.createCertificate() }))));
   }
 
   async #stopAndRollBack(nodes) {
@@ -252,7 +247,7 @@ export class Scenarios {
     for (const nodes of [mesh.nodes.filter((node) => !group.slice(4).includes(node)), group.slice(4)]) {
       mesh.startNodes(nodes);
       for (let index = 0; index < 40; index++) {
-        calls.push(...relays.map((relay) => relay.sendCall('Verify', { certificate: this.createCertificate() })));
+        calls.push(...relays.map((relay) => relay.sendCall('Verify', { certificate: this.workload.createCertificate() })));
         await sleep(100);
       }
     }
