@@ -6,6 +6,7 @@ import fs from 'node:fs';
 import tls from 'node:tls';
 
 const HOST = '127.0.0.1';
+const THROTTLED_BYTES_PER_MS = 150;
 
 export function loadCredentials(directory) {
   return Object.fromEntries(['ca', 'cert', 'key'].map((name) => [name, fs.readFileSync(`${directory}/${name}.pem`)]));
@@ -16,6 +17,7 @@ export class Network {
   #proxiesByNode = new Map();
   #connections = new Set();
   #sides = [];
+  #throttledNodes = [];
 
   // Makes node listen on internalPort, and serves its published peer port instead.
   async startProxy(node, internalPort) {
@@ -45,7 +47,10 @@ export class Network {
   #forwardStream(source, input, destination, output) {
     const connection = { source, destination, input };
     this.#connections.add(connection);
-    input.setNoDelay().on('data', (data) => output.write(data));
+    input.setNoDelay().on('data', (data) => {
+      output.write(data);
+      if (this.#throttledNodes.includes(destination)) this.#delayInput(connection, data.length / THROTTLED_BYTES_PER_MS);
+    });
     input.on('error', () => input.destroy()).on('close', () => {
       this.#connections.delete(connection);
       output.destroy();
@@ -53,8 +58,24 @@ export class Network {
     this.#applyPartition(connection);
   }
 
-  #applyPartition({ source, destination, input }) {
-    if (this.#sides.some((side) => side.includes(source) !== side.includes(destination))) input.pause();
+  #delayInput(connection, delayMs) {
+    connection.isDelayed = true;
+    this.#applyPartition(connection);
+    setTimeout(() => {
+      connection.isDelayed = false;
+      this.#applyPartition(connection);
+    }, delayMs);
+  }
+
+  // Limits what each peer connection delivers to nodes, so that a refill takes seconds.
+  async runWhileThrottled(nodes, action) {
+    this.#throttledNodes = nodes;
+    await action();
+    this.#throttledNodes = [];
+  }
+
+  #applyPartition({ source, destination, input, isDelayed }) {
+    if (isDelayed || this.#sides.some((side) => side.includes(source) !== side.includes(destination))) input.pause();
     else input.resume();
   }
 

@@ -14,6 +14,7 @@ export const SCENARIOS = [
   'revokeThenCutAllPower', 'cutPowerDuringRevocation', 'cutPowerOfBareMajority', 'cutPowerDuringRecovery',
   'freezeMajorityDuringRevocation', 'freezeOneAndKillTwo', 'freezeTwoThenKillTwo', 'fillMajorityDuringRevocation', 'fillTwoAndPauseTwo',
   'delayVotesAcrossRevocation', 'rollBackBehindPartition', 'cutOffMajority', 'revokeClientWithTickets', 'fillConnections',
+  'contradictEarlyVotesWithPausedSources', 'contradictEarlyVotesAfterPowerLoss',
   'overloadAndSwapMajority', 'overloadAndCutPower', 'overloadAndFreeze',
 ];
 const DESCRIPTOR_LIMIT = 400;
@@ -222,6 +223,45 @@ export class Scenarios {
       await sleep(2500);
       await this.mesh.runWhileCutOff([group[2]], () => sleep(4000));
       await sleep(1500);
+    });
+  }
+
+  // Two owners miss acceptances and a revocation, and two lose them and refill slowly. Once those vote early, interruptSources
+  // gets the last two owners, the refilled ones, and a function that submits second digests for these keys.
+  async #contradictEarlyVotes(group, interruptSources) {
+    const { mesh, workload } = this;
+    const [lagging, refilled, sources] = [group.slice(0, -4), group.slice(-4, -2), group.slice(-2)];
+    const revoke = await this.revocations.prepareRevocation();
+    await mesh.stopNodes(lagging);
+    await Promise.all([workload.acceptAfterBackup(), revoke()]);
+    await mesh.stopNodes(refilled);
+    await Promise.all(refilled.map((node) => this.faults.eraseDisk(node.dataDirectory)));
+    await mesh.network.runWhileThrottled([...lagging, ...refilled], async () => {
+      mesh.startNodes([...lagging, ...refilled]);
+      await Promise.all(refilled.map((node) => waitUntil(`${node.id} to vote early`, async () => (await mesh.callMethod(node, 'GetStatus', {})).response?.votesEarly)));
+      await interruptSources(sources, refilled, () => Promise.all(workload.releasesAfterBackup.map(async (release) => {
+        const certificate = workload.signRelease(workload.changeDigest(release), release.members.length);
+        workload.contested.push(certificate);
+        for (let index = 0; index < 3; index++) await Promise.all([workload.sendCertificate(certificate), sleep(500)]);
+      })));
+    });
+  }
+
+  contradictEarlyVotesWithPausedSources(group) {
+    return this.#contradictEarlyVotes(group, (sources, _, sendConflicts) => this.faults.runWhilePaused(sources, sendConflicts));
+  }
+
+  // The early votes themselves must survive a power loss during the refill.
+  contradictEarlyVotesAfterPowerLoss(group) {
+    return this.#contradictEarlyVotes(group, async (sources, refilled, sendConflicts) => {
+      await this.faults.runWhilePaused(sources, async () => {
+        const firstIndex = this.workload.accepted.length;
+        await this.workload.probeCommittees(this.workload.committees.slice(-8));
+        this.workload.releasesAfterBackup.push(...this.workload.accepted.slice(firstIndex, firstIndex + 8));
+        await this.mesh.cutPower(refilled);
+        this.mesh.startNodes(refilled);
+      });
+      await sendConflicts();
     });
   }
 
