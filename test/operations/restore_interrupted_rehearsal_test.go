@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -87,10 +88,10 @@ func waitForRecoveryEnd(t *testing.T, mesh *meshtest.Mesh, id topology.NodeID) {
 	})
 }
 
-func TestAddedNodesOfARehearsalChangeNoAddressBook(t *testing.T) {
-	t.Parallel()
-	mesh, owners := meshtest.StartMesh(t, 5), meshtest.ListOwners(0)
-	committee := mesh.RegisterCommittee("eur")
+// rehearseAddedGroup leaves the real nodes stopped, and a group running that only their rehearsal has added.
+func rehearseAddedGroup(t *testing.T, mesh *meshtest.Mesh) {
+	t.Helper()
+	owners := meshtest.ListOwners(0)
 	mesh.StopNodes(owners...)
 	endRehearsal := backUpDirectories(t, append(listMachineDirectories(mesh, owners...), meshdirectory.GetAdminDirectory(mesh.Directory))...)
 	mesh.StartNodes(owners...)
@@ -99,6 +100,34 @@ func TestAddedNodesOfARehearsalChangeNoAddressBook(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "topology", "activate")
 	mesh.StopNodes(owners...)
 	endRehearsal()
+}
+
+func TestAddedNodesOfARehearsalChangeNoAddressBookDuringARecovery(t *testing.T) {
+	t.Parallel()
+	mesh, owners := meshtest.StartMesh(t, 5), meshtest.ListOwners(0)
+	committee := mesh.RegisterCommittee("eur")
+	rehearseAddedGroup(t, mesh)
+	meshtest.RequireNoError(t, mesh.Start(owners...))
+	waitForRecoveryState(t, mesh, "qcmesh restore", owners...)
+	mesh.RunCommand(exitNegative, "status").RequireText("0 of 5 ready")
+
+	// A node rejects `resume` only if a report of a witness has reached it, which depends on timing.
+	if exec.CommandContext(t.Context(), meshtest.GetExecutable(t), "--directory", mesh.Directory, "resume", "--yes", "--timeout", "10s").Run() != nil {
+		mesh.KillNodes(meshtest.ListOwners(1)...)
+		mesh.StopNodes(owners...)
+		meshtest.RequireNoError(t, mesh.Start(owners...))
+		mesh.RunCommand(exitSuccess, "resume", "--yes")
+	}
+	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
+	meshtest.RequireNoError(t, mesh.WaitUntilReady(meshtest.NewContext(t), owners...))
+	mesh.RunCommand(exitSuccess, "status").RequireText("5 of 5 ready")
+}
+
+func TestAddedNodesOfARehearsalChangeNoAddressBook(t *testing.T) {
+	t.Parallel()
+	mesh, owners := meshtest.StartMesh(t, 5), meshtest.ListOwners(0)
+	committee := mesh.RegisterCommittee("eur")
+	rehearseAddedGroup(t, mesh)
 	// A node rejects `resume` once a running witness of the rehearsal has reached it.
 	mesh.KillNodes(meshtest.ListOwners(1)...)
 	meshtest.RequireNoError(t, mesh.Start(owners...))

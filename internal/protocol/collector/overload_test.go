@@ -157,8 +157,14 @@ func TestVotesAfterTheDeadlineSlowAClient(t *testing.T) {
 	require.Equal(t, "isDone", call.isDone, true)
 	h.endorse(requests[1:3], busyLoad)
 	h.startCalls(10)
-	if count := h.CountOpenAttempts(); count > admission.LightBurst {
-		t.Errorf("%d attempts are open, expected at most %d", count, admission.LightBurst)
+	timely := newPacedHarness(t)
+	timely.startCalls(10)
+	expected, _ := timely.takeVoteRequests()
+	required, _ := h.takeVoteRequests()
+	require.Equal(t, "the number of required requests, compared with that after timely votes", len(required), len(expected))
+	h.requireCreditRequest(clientwire.CreditRequest{NeedsCredit: true})
+	if count := h.CountOpenAttempts(); count >= admission.LightBurst {
+		t.Errorf("%d attempts are open, expected under %d", count, admission.LightBurst)
 	}
 }
 

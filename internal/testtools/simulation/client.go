@@ -152,7 +152,7 @@ func (m *mesh) drawProcess(group topology.GroupID) *process {
 }
 
 // applyUpdate returns once update is stored. All registry owners must run. Like the command, it asks again if the
-// owner was recovering, or has since recovered or noticed that it was resumed. Any other error is final.
+// owner was recovering, or has since noticed a long pause or that it was resumed. Any other error is final.
 func (m *mesh) applyUpdate(update *registry.Update) {
 	var result *error
 	var hasRecovered func() bool
@@ -160,7 +160,7 @@ func (m *mesh) applyUpdate(update *registry.Update) {
 		if result == nil || errors.Is(*result, host.ErrResumed) || errors.Is(*result, host.ErrUnavailable) && hasRecovered() {
 			p := m.drawProcess(topology.RegistryGroup)
 			wasActive, incarnation := p.verifier.Active, p.verifier.Recovery.GetIncarnation()
-			hasRecovered = func() bool { return !wasActive || p.verifier.Recovery.GetIncarnation() != incarnation }
+			hasRecovered = func() bool { return !wasActive || p.isPauseLong && p.verifier.Recovery.GetIncarnation() != incarnation }
 			result = p.proposeUpdate(update)
 		}
 		return *result

@@ -141,12 +141,12 @@ func (m *mesh) endFaultsWithoutSite(site int) {
 	intact := slices.DeleteFunc(slices.Clone(running), func(n *node) bool {
 		return slices.ContainsFunc(running, func(owner *node) bool { return owner.group == n.group && owner.isMarkedByLateReport() })
 	})
-	m.runUntilTimeout(maxOutageDuration, func() error {
-		if m.addressBook.Growth.IsUnfinished() { // It has begun meanwhile, and three initial owners are no quorum of six.
-			return nil
-		}
-		return checkActive(intact)
-	})
+	// A growth can begin meanwhile, and three initial owners are no quorum of six.
+	lacksQuorum := func(n *node) bool {
+		owners := slices.DeleteFunc(slices.Clone(running), func(owner *node) bool { return owner.group != n.group })
+		return m.addressBook.Growth.IsUnfinished() && len(owners) < topology.GrownLayout.Majority()
+	}
+	m.runUntilTimeout(maxOutageDuration, func() error { return checkActive(slices.DeleteFunc(slices.Clone(intact), lacksQuorum)) })
 	m.mark(coldStartWithoutSite)
 }
 
