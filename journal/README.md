@@ -374,6 +374,7 @@ Decisions:
 - [A registry that does not grow with its history](decisions/registry-snapshots.md)
 - [Revoking a signer or an ancestor](decisions/signer-revocation.md)
 - [Auditing revocations and combined faults](decisions/audit-of-combined-faults.md)
+- [Auditing liars, key rotations, growth and early votes](decisions/audit-of-liars-and-rotations.md)
 
 Bugs:
 

@@ -65,6 +65,10 @@ const MUTATIONS = [
   ['evidence', 'an honest signer is quarantined', (model) => changeStatus(findSigner(model.acceptances, 'COUNTED'), 'QUARANTINED')],
   ['evidence', 'a proof does not verify', (model) => [[model.evidenceLists.at(-1).evidence[0].statements[0], { headDigest: OTHER_DIGEST }]]],
   ['evidenceList', 'a stored proof disappears', (model) => [[model.evidenceLists.at(-1), { evidence: model.evidenceLists.at(-1).evidence.slice(1) }]]],
+  ['evidenceList', 'a stored proof changes after the last restore', (model) => {
+    const proof = model.evidenceLists.at(-1).evidence[0];
+    return [[proof, { round: `${Number(proof.round) + 1}` }]];
+  }],
   ['record', 'a forged statement is stored', (model) => [[findAfterAcceptance(model, model.reads).response.statements[0], { headDigest: OTHER_DIGEST }]]],
   ['seal', 'a sealed round is accepted', (model) => [[model.refusals.find((call) => model.isInRange('seal', call.certificate, getCertainView(call))).response, ACCEPTANCE]]],
   ['seal', 'an open round is reported as sealed', (model) => [[model.acceptances[0].response, { ...REFUSAL, reason: 'REASON_SEALED' }]]],

@@ -217,8 +217,12 @@ function* checkEvidenceLists(model) {
         continue;
       }
       const proof = JSON.stringify(proofs.get(signer));
-      if ((storedProofs.get(signer) ?? proof) !== proof) yield [list, `the stored proof against ${signer} changed`];
-      storedProofs.set(signer, proof);
+      const earlier = storedProofs.get(signer);
+      // The backup may have another proof of the signer as pending, which the restored log then takes first.
+      const isErasedBy = (restore) => restore.logBackupTime !== null && restore.logBackupTime < time
+        && Math.min(earlier.list.start, list.start) < restore.end && restore.start < Math.max(earlier.list.end, list.end);
+      if (earlier && earlier.proof !== proof && !model.eventsByType.get('restore').some(isErasedBy)) yield [list, `the stored proof against ${signer} changed`];
+      storedProofs.set(signer, { proof, list });
     }
   }
 }
