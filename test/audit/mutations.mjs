@@ -66,7 +66,7 @@ const MUTATIONS = [
   ['evidence', 'a proof does not verify', (model) => [[model.evidenceLists.at(-1).evidence[0].statements[0], { headDigest: OTHER_DIGEST }]]],
   ['evidenceList', 'a stored proof disappears', (model) => [[model.evidenceLists.at(-1), { evidence: model.evidenceLists.at(-1).evidence.slice(1) }]]],
   ['evidenceList', 'a stored proof changes after the last restore', (model) => {
-    const proof = model.evidenceLists.at(-1).evidence[0];
+    const [proof] = model.evidenceLists.at(-1).evidence.toSorted((left, right) => model.quarantineTimes.get(left.publicKey) - model.quarantineTimes.get(right.publicKey));
     return [[proof, { round: `${Number(proof.round) + 1}` }]];
   }],
   ['record', 'a forged statement is stored', (model) => [[findAfterAcceptance(model, model.reads).response.statements[0], { headDigest: OTHER_DIGEST }]]],
