@@ -88,9 +88,12 @@ function* checkMessageCount(model) {
   const limit = certificateCount * MAX_MESSAGES_PER_CERTIFICATE + nodeSeconds * MAX_BACKGROUND_MESSAGES_PER_NODE_SECOND;
   if (messageCount > limit) yield [{}, `${messageCount} peer messages for ${certificateCount} certificates, limit ${limit}`];
   const [{ groupSize }] = model.eventsByType.get('layout');
+  const [growth] = model.eventsByType.get('growth');
   for (const read of model.reads) {
     const { owners } = read.response;
-    if (owners.length !== groupSize || !model.findOwners(read).every((owner, slot) => owner === owners[slot])) yield [read, `owners are [${owners}], expected the same ${groupSize} in every read`];
+    const sizes = [getCertainView(read), getPossibleView(read)].map((view) => groupSize + (growth && view(growth) ? 1 : 0));
+    const hasSameOwners = model.findOwners(read).slice(0, owners.length).every((owner, slot) => owner === owners[slot]);
+    if (!sizes.includes(owners.length) || !hasSameOwners) yield [read, `owners are [${owners}], expected the same ${sizes[0]} in every read`];
   }
 }
 
@@ -214,8 +217,12 @@ function* checkEvidenceLists(model) {
         continue;
       }
       const proof = JSON.stringify(proofs.get(signer));
-      if ((storedProofs.get(signer) ?? proof) !== proof) yield [list, `the stored proof against ${signer} changed`];
-      storedProofs.set(signer, proof);
+      const earlier = storedProofs.get(signer);
+      // The backup may have another proof of the signer as pending, which the restored log then takes first.
+      const isErasedBy = (restore) => restore.logBackupTime !== null && restore.logBackupTime < time
+        && Math.min(earlier.list.start, list.start) < restore.end && restore.start < Math.max(earlier.list.end, list.end);
+      if (earlier && earlier.proof !== proof && !model.eventsByType.get('restore').some(isErasedBy)) yield [list, `the stored proof against ${signer} changed`];
+      storedProofs.set(signer, { proof, list });
     }
   }
 }
