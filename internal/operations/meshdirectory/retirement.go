@@ -14,16 +14,16 @@ const ClockTolerance = time.Hour
 
 // RetireGroups writes an address book in which groups are retired. lastReleases has the times that their owners have reported.
 func (m *Mesh) RetireGroups(groups []topology.GroupID, lastReleases map[topology.GroupID]time.Time) error {
-	return m.changeAddressBook(func() error {
-		m.AddressBook.Retire(m.GetLayout(), groups)
-		m.dateRetiredGroups(lastReleases)
+	return m.changeAddressBook(func(c *bookChange) error {
+		c.book.Retire(m.GetLayout(), groups)
+		c.dateRetiredGroups(lastReleases)
 		return nil
 	})
 }
 
 // dateRetiredGroups assumes that an undated group which lastReleases lacks has just had its last release.
-func (m *Mesh) dateRetiredGroups(lastReleases map[topology.GroupID]time.Time) {
-	m.AddressBook.DateRetiredGroups(m.GetLayout(), func(group topology.GroupID) time.Time {
+func (c *bookChange) dateRetiredGroups(lastReleases map[topology.GroupID]time.Time) {
+	c.book.DateRetiredGroups(c.mesh.GetLayout(), func(group topology.GroupID) time.Time {
 		return cmp.Or(lastReleases[group], time.Now().Add(ClockTolerance))
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector"
@@ -36,6 +37,9 @@ type service struct {
 
 	openCalls   []*call
 	connections []*connection
+	dialCount   int
+	// reportedSilent has the distinct SilentPeers of the votes that were sent to the service.
+	reportedSilent []quorum.Slots
 	// cuts has the partitions that stall this service's connections.
 	cuts []*cut
 	// segmentLossRate is the share of frames that need a retransmission.
@@ -180,8 +184,8 @@ func (p *process) forward(c *call, group topology.GroupID, arrival time.Time) {
 		p.forwarder = m.startService("the forwarder of "+p.String(), collector.NewDirectory(nil, m.genesis.Replicas), false)
 		p.forwarder.host, p.forwarder.clockBase = p, p.clockBase
 	}
-	f, book := p.forwarder, p.verifier.Log.Members.GetAddressBook()
-	f.directory.SetNodes(book.Version, voter.ListKnownNodes(p.verifier.Log, book.ListMembers()))
+	f := p.forwarder
+	voter.FillDirectory(f.directory, p.verifier.Log)
 	c.decider = f
 	deadline := arrival.Add(collector.AttemptTimeout)
 	if deadline.Before(f.getTime()) {
