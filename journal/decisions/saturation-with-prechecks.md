@@ -37,5 +37,5 @@ Without declines every record is at six owners at once, and a call has two spare
 |---|---|
 | An owner declines a prechecked request only from a queue time of 60 ms | That still relieves an owner that is slower than its group. With over 256 identities it declines from 10 ms, because that is the first signal of a [burst](overload-control.md). |
 | A link with 32 open requests defers its frames | An eighth of the open requests, and 2 ms. The variant above counted all open calls of the client, which would delay a gateway with many groups for no gain. |
-| From the third worker on, prechecks wait for a batch | Four calls per running worker |
+| Once they use half of the threads, prechecks wait for a batch | Two calls per running worker. Waiting from the third worker on saved 55 µs at 22,000/s, but p99 was 12.7, 8.9 and 9.6 ms instead of 10.1, 7.0 and 6.9. |
 | The prechecks' queue is eight times as long | 512 calls per thread; not measured alone |

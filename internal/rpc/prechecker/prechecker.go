@@ -26,9 +26,9 @@ const (
 	threadsPerBuilder = 4
 	// maxBatchSize bounds the calls that wait for one another in a worker.
 	maxBatchSize = 8
-	// Beyond eagerWorkerCount, a worker starts only for queuedPerWorker calls per running one. One certificate
-	// fills the vector lanes poorly, and pays for an inversion that a batch shares.
-	eagerWorkerCount, queuedPerWorker = 2, 4
+	// Once workers run on half of the threads, another starts only for queuedPerWorker calls per running one. One certificate
+	// fills the vector lanes poorly, and pays for an inversion that a batch shares. With more idle threads, the wait costs more than that.
+	queuedPerWorker = 2
 	// maxQueuedPerThread bounds the wait for a worker to tens of milliseconds. Further certificates are left to the
 	// owners, which costs the mesh six checks each. So the queue has room for the calls that a stall of the process has delayed.
 	maxQueuedPerThread = 512
@@ -118,7 +118,7 @@ func (c *Checker) enqueue(added request) (isQueued bool) {
 		return false
 	}
 	c.queue = append(c.queue, added)
-	if c.workerCount < threadCount && (c.workerCount < eagerWorkerCount || len(c.queue) >= queuedPerWorker*c.workerCount) {
+	if c.workerCount < threadCount && (2*c.workerCount < threadCount || len(c.queue) >= queuedPerWorker*c.workerCount) {
 		c.workerCount++
 		go c.runWorker()
 	}

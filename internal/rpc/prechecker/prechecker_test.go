@@ -93,6 +93,7 @@ func TestEachCallOfABurstStartsOnceWithItsOwnResult(t *testing.T) {
 }
 
 func TestFewCallsWaitForABatchInsteadOfStartingFurtherWorkers(t *testing.T) {
+	const eagerWorkerCount = 2
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2 * eagerWorkerCount))
 	synctest.Test(t, func(t *testing.T) {
 		checker, valid, release := newWarmChecker(), signCertificate(0, 1), make(chan struct{})
@@ -106,7 +107,7 @@ func TestFewCallsWaitForABatchInsteadOfStartingFurtherWorkers(t *testing.T) {
 		}
 		require.Equal(t, "the workers for the first calls", submitCalls(eagerWorkerCount), eagerWorkerCount)
 		require.Equal(t, "the workers with a short queue", submitCalls(eagerWorkerCount*queuedPerWorker-1), eagerWorkerCount)
-		require.Equal(t, "the workers with a full batch", submitCalls(1), eagerWorkerCount+1)
+		require.Equal(t, "the workers with a longer queue", submitCalls(1), eagerWorkerCount+1)
 	})
 }
 
