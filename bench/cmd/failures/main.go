@@ -39,6 +39,7 @@ func main() {
 	flags.DurationVar(&options.RoundTrip, "round-trip", 20*time.Millisecond, "round-trip time between two sites")
 	flags.Float64Var(&options.LossRate, "loss", 0.01, "share of the packets between sites that is dropped in each direction, from the start of the timed load")
 	flags.Float64Var(&options.ClientPacketRate, "client-packet-rate", 0, "packets per second that all clients together can send and receive in the timed load; 0 is unlimited")
+	flags.IntVar(&options.LimitedSite, "limited-site", -1, "site whose nodes have that limit instead of the clients; -1 is none")
 	flags.StringArrayVar(&options.Sysctls, "sysctl", nil, "NAME=VALUE of a network setting of every site; may be repeated")
 	flags.Float64Var(&options.Rate, "rate", 3000, "new certificates per second")
 	flags.IntVar(&options.ClientCount, "clients", 10_000, "number of clients")

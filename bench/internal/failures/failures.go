@@ -27,12 +27,12 @@ const (
 
 // Options describes a run. The flags of command failures explain the fields.
 type Options struct {
-	Directory, Executable, CapturePath, Steps                   string
-	GroupCount, SiteCount, ClientSite, ClientCount, CPUsPerNode int
-	Rate, LossRate, ClientPacketRate                            float64
-	RoundTrip, SetupTime, WarmUp, Duration                      time.Duration
-	Sysctls, LoadFlags                                          []string
-	KeepsFiles                                                  bool
+	Directory, Executable, CapturePath, Steps                                string
+	GroupCount, SiteCount, ClientSite, LimitedSite, ClientCount, CPUsPerNode int
+	Rate, LossRate, ClientPacketRate                                         float64
+	RoundTrip, SetupTime, WarmUp, Duration                                   time.Duration
+	Sysctls, LoadFlags                                                       []string
+	KeepsFiles                                                               bool
 }
 
 // RunBenchmark returns an error if an answer is wrong.
@@ -42,6 +42,9 @@ func RunBenchmark(ctx context.Context, options Options, progress io.Writer) (rep
 	}
 	if options.SiteCount < 1 || options.SiteCount > replicas || options.ClientSite < 0 || options.ClientSite > options.SiteCount {
 		return nil, fmt.Errorf("--sites is %d and --client-site is %d, expected 1 to %d and 0 to --sites", options.SiteCount, options.ClientSite, replicas)
+	}
+	if options.LimitedSite >= options.SiteCount || options.LimitedSite >= 0 && options.ClientPacketRate <= 0 {
+		return nil, fmt.Errorf("--limited-site is %d, expected less than --sites, and a --client-packet-rate", options.LimitedSite)
 	}
 	m := &mesh{Options: &options, nodes: make([]node, options.GroupCount*replicas)}
 	steps, err := parseSteps(options.Steps, options.SiteCount, len(m.nodes), options.Duration)
@@ -65,7 +68,11 @@ func RunBenchmark(ctx context.Context, options Options, progress io.Writer) (rep
 	config := wan.Config{SiteCount: max(options.SiteCount, options.ClientSite+1), RoundTrip: options.RoundTrip, Sysctls: options.Sysctls}
 	if options.ClientPacketRate > 0 {
 		m.bottleneck = &wan.Bottleneck{Site: options.ClientSite, QueueLength: 1 + int(options.ClientPacketRate*maxQueueDelay.Seconds())}
-		config.Bottleneck, m.ClientSite = m.bottleneck, config.SiteCount
+		if config.Bottleneck, m.limitedNamespace = m.bottleneck, config.SiteCount; options.LimitedSite < 0 {
+			m.ClientSite = m.limitedNamespace
+		} else {
+			m.bottleneck.Site = options.LimitedSite
+		}
 	}
 	if options.CapturePath != "" {
 		if config.Capture, err = wan.CreateCapture(options.CapturePath); err != nil {

@@ -29,12 +29,13 @@ const (
 // mesh has one host per site. In the first group, node N is in site N modulo SiteCount.
 type mesh struct {
 	*Options
-	network       *wan.Network
-	bottleneck    *wan.Bottleneck // nil without ClientPacketRate
-	workDirectory string
-	nodes         []node
-	loadCPUs      string
-	packetCounts  []int
+	network          *wan.Network
+	bottleneck       *wan.Bottleneck // nil without ClientPacketRate
+	limitedNamespace int
+	workDirectory    string
+	nodes            []node
+	loadCPUs         string
+	packetCounts     []int
 }
 
 type node struct {
@@ -46,6 +47,14 @@ type node struct {
 }
 
 func (m *mesh) getMeshDirectory() string { return filepath.Join(m.workDirectory, "mesh") }
+
+// getNodeNamespace returns where the nodes of site run.
+func (m *mesh) getNodeNamespace(site int) int {
+	if site == m.LimitedSite {
+		return m.limitedNamespace
+	}
+	return site
+}
 
 func (m *mesh) newCommand(ctx context.Context, site int, cpus string, arguments ...string) *exec.Cmd {
 	return m.network.NewCommand(ctx, site, cpus, m.Executable, append(arguments, "--directory", m.getMeshDirectory())...)
@@ -76,7 +85,7 @@ func (m *mesh) assignCPUs() error {
 func (m *mesh) startNodes(ctx context.Context) error {
 	var hosts strings.Builder
 	for index := range m.SiteCount {
-		fmt.Fprintf(&hosts, "%s site-%d\n", wan.FormatAddress(index), index)
+		fmt.Fprintf(&hosts, "%s site-%d\n", wan.FormatAddress(m.getNodeNamespace(index)), index)
 	}
 	hostsPath := filepath.Join(m.workDirectory, "hosts")
 	if err := errors.Join(m.assignCPUs(), os.WriteFile(hostsPath, []byte(hosts.String()), 0o600)); err != nil {
@@ -87,7 +96,7 @@ func (m *mesh) startNodes(ctx context.Context) error {
 		return err
 	}
 	for site := range m.SiteCount {
-		ids, err := meshdirectory.ListNodes(m.getMeshDirectory(), wan.FormatAddress(site))
+		ids, err := meshdirectory.ListNodes(m.getMeshDirectory(), wan.FormatAddress(m.getNodeNamespace(site)))
 		if err != nil {
 			return err
 		}
@@ -121,7 +130,7 @@ func (m *mesh) startNode(ctx context.Context, index int) error {
 		return err
 	}
 	defer log.Close()
-	process := m.newCommand(ctx, n.site, n.cpus, "node", "--id", name)
+	process := m.newCommand(ctx, m.getNodeNamespace(n.site), n.cpus, "node", "--id", name)
 	process.Stderr, process.SysProcAttr.Pdeathsig = log, syscall.SIGKILL
 	if err := process.Start(); err != nil {
 		return err

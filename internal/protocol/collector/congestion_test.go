@@ -59,7 +59,7 @@ func TestStalledLinksOfACongestedPathAreReplacedAfterTheLinkTimeout(t *testing.T
 	h.requireReason(call, certificate.ReasonQuorumMet)
 }
 
-func TestEarlyPingsPauseUntilAFirstVoteIsOnTime(t *testing.T) {
+func TestEarlyPingsPauseUntilVotesAreOnTime(t *testing.T) {
 	h := newThreeSiteHarness(t)
 	h.runSiteCall(2, 3)
 	runCall := func(firstVoteDelay time.Duration) (pingCount int) {
@@ -74,7 +74,7 @@ func TestEarlyPingsPauseUntilAFirstVoteIsOnTime(t *testing.T) {
 		return len(h.pings)
 	}
 	runCall(queueDelay)
-	require.Equal(t, "the numbers of pings in a late call and a timely one", []int{runCall(queueDelay), runCall(0)}, []int{0, 2})
+	require.Equal(t, "the numbers of pings in a late call and two timely ones", []int{runCall(queueDelay), runCall(0), runCall(0)}, []int{0, 0, 2})
 }
 
 func TestCallDoesNotAwaitHandshakesIfARetryNeedsNone(t *testing.T) {

@@ -108,7 +108,7 @@ func TestSlowOwnersGetNoMorePings(t *testing.T) {
 		h.advanceTime(2 * linkpool.LateVoteMargin)
 		h.endorse(unanswered, clientwire.LoadNormal)
 	}
-	require.Equal(t, "the number of pings in 100 calls", len(h.pings), 3*linkpool.MaxPings)
+	require.Equal(t, "the number of pings in 100 calls", len(h.pings), 3)
 }
 
 func TestBusyGroupGetsNoPings(t *testing.T) {

@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
@@ -52,11 +53,11 @@ func (c *Collector) askUnreachedOwners(a *attempt) {
 		if isSkipped && !c.clock.IsDue(a.optional.sentAt.Add(maxSkipTime)) {
 			continue
 		}
-		a.group.CloseIfFailed(slot, a.isCongested && a.voted != 0)
 		if isSkipped && a.group.IsSiteSilent(slot) {
 			probed |= bitset.Only(slot)
 			continue
 		}
+		a.group.CloseIfFailed(slot, a.isCongested && a.voted != 0)
 		if link := a.awaited[slot]; link != nil && !link.IsOpen() {
 			a.awaited[slot] = nil
 			a.disconnected |= bitset.Only(slot)
@@ -66,7 +67,24 @@ func (c *Collector) askUnreachedOwners(a *attempt) {
 			c.askOwners(a, bitset.Only(slot), c.clock.IsDue(a.group.GetDialedAt(slot).Add(progressCheckInterval)))
 		}
 	}
-	a.group.ProbeSilentSites(probed)
+	a.group.ProbeSilentSites(probed, false)
+}
+
+// askNeededOwners asks the owners that were left out, if no majority is possible without them. Those of a lost site come last.
+func (c *Collector) askNeededOwners(a *attempt) {
+	g := a.group
+	for _, includesSkipped := range [...]bool{false, true} {
+		if (a.voted | a.getAwaited()).Count() >= g.Layout.Majority() {
+			return
+		}
+		var slots quorum.Slots
+		for slot := range g.Layout.Replicas {
+			if !a.repair.asked.Has(slot) && (includesSkipped || !g.IsSkipped(slot)) {
+				slots |= bitset.Only(slot)
+			}
+		}
+		c.askOwners(a, slots, true)
+	}
 }
 
 // reviewSkippedOwners considers the owners that a has not asked, and that the sender of vote has lately heard. It asks
@@ -78,7 +96,7 @@ func (c *Collector) reviewSkippedOwners(a *attempt, vote *clientwire.Vote) {
 	case (a.voted | a.getAwaited()&^a.pings.silent).Count() < a.group.Layout.Majority():
 		c.askOwners(a, heard, true)
 	default:
-		a.group.ProbeSilentSites(heard)
+		a.group.ProbeSilentSites(heard, true)
 	}
 }
 
@@ -102,6 +120,7 @@ func (a *attempt) awaitsHandshakes(pool *linkpool.Pool) bool {
 // awaitsRetransmissions reports whether a lacks a majority of votes only because of a congested path. A retry would discard the votes so far.
 func (a *attempt) awaitsRetransmissions(clock *timing.Clock) bool {
 	majority := a.group.Layout.Majority()
-	return a.isCongested && a.voted != 0 && a.failure.IsZero() && a.voted.Count() < majority && (a.voted|a.getAwaited()).Count() >= majority &&
+	isCongested := a.isCongested || slices.ContainsFunc(a.awaited[:], (*Link).IsHostCongested)
+	return isCongested && a.voted != 0 && a.failure.IsZero() && a.voted.Count() < majority && (a.voted|a.getAwaited()).Count() >= majority &&
 		!clock.IsDue(a.optional.sentAt.Add(linkpool.LinkTimeout))
 }

@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"fmt"
 	"slices"
 	"syscall"
 	"testing"
@@ -30,14 +31,18 @@ type siteHarness struct {
 	silentPeers quorum.Slots
 }
 
+// newSiteHarness gives each slot one host for all groups.
 func newSiteHarness(t *testing.T) *siteHarness {
 	h := &siteHarness{harness: newHarness(t, 6, 0)}
 	var nodes []clientwire.Node
 	for id := range topology.NodeID(6 * siteGroupCount) {
-		nodes = append(nodes, clientwire.Node{ID: id, Endpoint: id.String(), Site: topology.SiteID(1 + id%6/2)})
+		nodes = append(nodes, clientwire.Node{ID: id, Endpoint: fmt.Sprintf("host-%d:%d", id%6, id), Site: topology.SiteID(1 + id%6/2)})
 	}
 	h.Directory.SetNodes(h.addressBookVersion, nodes)
-	for range siteGroupCount {
+	for group := range topology.GroupID(siteGroupCount) {
+		for _, link := range h.Connect(group) {
+			h.requireNoError(h.HandleConnect(link, link.Node, 0))
+		}
 		h.runCall(allSites)
 	}
 	return h
@@ -177,11 +182,29 @@ func TestFalseReportsCannotHideASiteFromAnOverdueCall(t *testing.T) {
 func TestQueueNearTheClientCausesNoRequestToALostSite(t *testing.T) {
 	h, _ := newCutHarness(t)
 	h.runCalls(5*time.Second, firstSite|secondSite)
-	for range 15 {
+	for range 2 * siteGroupCount { // The second call to each group finds all links silent.
 		h.startNextCall()
-		h.advanceTime(siteCallGap)
+		h.advanceTime(siteCallGap / 2)
 	}
-	require.Equal(t, "the number of requests to the silent site", len(h.voteAt(firstSite|secondSite)), 0)
+	require.Equal(t, "the number of packets to the silent site", len(h.voteAt(firstSite|secondSite))+len(h.takeThirdSitePings()), 0)
+}
+
+func TestCongestedHostGetsNoFurtherPacketsInAnyGroup(t *testing.T) {
+	h, _ := newCutHarness(t)
+	h.startNextCall()
+	late := h.voteAt(0b000111)
+	h.advanceTime(queueDelay)
+	h.endorse(late, clientwire.LoadNormal)
+
+	h.pings = nil
+	call := h.startNextCall()
+	call.Retries = true
+	stalled := h.voteAt(0b000111)
+	h.stalledLinks = []*Link{stalled[0].link}
+	h.advanceTime(linkpool.LinkTimeout / 2)
+	require.Equal(t, "the numbers of pings, further requests and dials", []int{len(h.pings), len(h.takeRequests()), len(h.links)}, []int{0, 0, 6 * siteGroupCount})
+	h.endorse(stalled, clientwire.LoadNormal)
+	h.requireReason(call, certificate.ReasonQuorumMet)
 }
 
 func TestAllOwnersAreAskedWhenEverySiteFallsSilentTogether(t *testing.T) {
@@ -211,6 +234,9 @@ func TestHandshakesWithARestartedSiteAreSpread(t *testing.T) {
 			resetOldLink(to.link)
 		}
 		h.requests = slices.DeleteFunc(h.requests, func(to request) bool { return !to.link.IsOpen() })
+		for _, to := range h.requests {
+			h.requireNoError(h.HandleConnect(to.link, to.link.Node, 0))
+		}
 		h.voteAt(allSites)
 		h.requireReason(call, certificate.ReasonQuorumMet)
 		h.advanceTime(siteCallGap)

@@ -6,7 +6,7 @@ const (
 	// progressCheckInterval separates the checks of an attempt that lacks a verdict (progress.go),
 	// and bounds the rate at which they dial one owner.
 	progressCheckInterval = 250 * time.Millisecond
-	// maxSkipTime is how long an attempt does without the owners of a silent or restarted site, whatever the votes say of them.
+	// maxSkipTime is how long an attempt does without the owners of a restarted site, and without a probe of a silent one.
 	maxSkipTime = time.Second
 	// markComparisonTimeout is how long a refusal waits for further votes if its own differ in their marks.
 	markComparisonTimeout = 500 * time.Millisecond

@@ -68,7 +68,7 @@ func (g *Group) GetDialedAt(slot int) time.Time { return g.owners[slot].dialedAt
 func (g *Group) CloseIfFailed(slot int, isCongested bool) {
 	link := g.owners[slot].voteLink
 	g.pool.CloseIfUnusable(link)
-	if isCongested && link.IsOpen() && link.openCount > 0 && link.keptUntil.IsZero() {
+	if (isCongested || link.IsHostCongested()) && link.IsOpen() && link.openCount > 0 && link.keptUntil.IsZero() {
 		link.keptUntil = g.pool.clock.Now().Add(LinkTimeout)
 	}
 	g.pool.CloseIfStalled(link)
@@ -117,7 +117,8 @@ func (g *Group) openOwnerLink(slot int, link **Link, protocol string, isNeeded b
 			return seed
 		}
 	}
-	*link, o.dialedAt = &Link{Address: address, Node: id, owner: o, openedAt: g.pool.clock.Now()}, g.pool.clock.Now()
+	*link, o.dialedAt = g.pool.newLink(address), g.pool.clock.Now()
+	(*link).Node, (*link).owner = id, o
 	(*link).IsSpare = protocol == clientwire.VoteProtocol && g.isSpare(slot)
 	g.pool.environment.Open(*link)
 	return *link

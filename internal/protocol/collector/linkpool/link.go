@@ -35,6 +35,7 @@ type Link struct {
 	IsSpare bool
 
 	owner         *owner // nil if the link was opened by address, and not for a slot of a group
+	machine       *machine
 	keyGeneration topology.KeyGeneration
 	isConnected   bool
 	isClosed      bool
@@ -50,6 +51,10 @@ type Link struct {
 	// VotedAt is the time of the last vote. AddressCheckAt is the earliest for the next read of
 	// the verifier's addresses. Both belong to package lookup.
 	VotedAt, AddressCheckAt time.Time
+}
+
+func (p *Pool) newLink(address Address) *Link {
+	return &Link{Address: address, machine: p.getOrAddMachine(address.Endpoint), openedAt: p.clock.Now()}
 }
 
 // IsOpen reports whether l is not nil, and is connecting or connected.

@@ -46,6 +46,7 @@ func (s *pingState) getLateDelay() time.Duration { return s.roundTrip + LateVote
 
 // RecordVote measures the round trip of link.
 func (p *Pool) RecordVote(link *Link) {
+	link.machine.isCongested = p.IsReplyLate(link)
 	if s := &link.pings; !s.timedAt.IsZero() {
 		elapsed := p.clock.Now().Sub(s.timedAt)
 		if s.roundTrip, s.timedAt = min(s.roundTrip, elapsed), (time.Time{}); elapsed < s.getLateDelay() {
@@ -70,7 +71,7 @@ func (p *Pool) IsReplyLate(link *Link) bool {
 func (l *Link) GetPingTime(isEarly bool, earliestLate time.Time) time.Time {
 	s := &l.pings
 	switch {
-	case !l.isConnected || l.isClosed || s.usedCount >= MaxPings:
+	case !l.isConnected || l.isClosed || s.usedCount >= MaxPings || l.IsHostCongested():
 		return time.Time{}
 	case isEarly && s.sentAt.Equal(s.requestedAt) && s.roundTrip >= minEarlyPingRoundTrip:
 		// A smaller gap would count as reordering, for which TCP waits a quarter of a round trip.

@@ -17,8 +17,9 @@ import (
 const (
 	// minSiteSilence is the shortest time after which unanswered requests make a site silent. A remote site gets twice the time of a vote.
 	minSiteSilence = 50 * time.Millisecond
-	// SiteProbeInterval bounds the rate of probes to one silent site.
-	SiteProbeInterval = time.Second
+	// SiteProbeInterval separates the probes of a silent site that voters can hear. Each probe of a lost site leaves
+	// TCP retransmitting on two more links, so without such a report they are UnheardSiteProbeInterval apart.
+	SiteProbeInterval, UnheardSiteProbeInterval = time.Second, 20 * time.Second
 	// MaxRedialSpread bounds the time over which a client spreads its handshakes with a site that has returned.
 	MaxRedialSpread = 20 * time.Second
 )
@@ -31,8 +32,8 @@ type site struct {
 	// silentAt is zero until a second owner has been asked, because one owner may fail alone.
 	silentAt time.Time
 	// skippedAt is the last time at which a group did without the site.
-	skippedAt   time.Time
-	nextProbeAt time.Time
+	skippedAt time.Time
+	probedAt  time.Time
 	// returnedAt is the end of the last outage. It outlasts an answer.
 	returnedAt time.Time
 }
@@ -107,7 +108,7 @@ func (g *Group) IsSkipped(slot int) bool {
 	}
 	usableCount := 0
 	for index := range g.owners {
-		if link := g.owners[index].voteLink; link.IsOpen() && !link.isSilent(clock) && (!g.IsSiteSilent(index) || o.site.wasSilentBefore(g.owners[index].site)) {
+		if other := &g.owners[index]; other.voteLink.IsOpen() && (!g.IsSiteSilent(index) || o.site.wasSilentBefore(other.site)) {
 			usableCount++
 		}
 	}
@@ -117,11 +118,19 @@ func (g *Group) IsSkipped(slot int) bool {
 // IsSiteSilent reports whether two owners in the site of the one at slot have left requests unanswered, and no other has answered since.
 func (g *Group) IsSiteSilent(slot int) bool { return g.owners[slot].site.isSilent(g.pool.clock) }
 
-// ProbeSilentSites pings or dials those of the owners at slots whose site is silent. A site gets that once per SiteProbeInterval.
-func (g *Group) ProbeSilentSites(slots quorum.Slots) {
+// isProbeDue requires a silent site. isHeard means that a voter hears it.
+func (s *site) isProbeDue(clock *timing.Clock, isHeard bool) bool {
+	if isHeard {
+		return clock.IsDue(s.probedAt.Add(SiteProbeInterval))
+	}
+	return clock.IsDue(s.probedAt.Add(UnheardSiteProbeInterval)) && clock.IsDue(s.silentAt.Add(UnheardSiteProbeInterval))
+}
+
+// ProbeSilentSites pings or dials those of the owners at slots whose site is silent and due for a probe. areHeard means that a voter hears them.
+func (g *Group) ProbeSilentSites(slots quorum.Slots, areHeard bool) {
 	p := g.pool
 	for slot := range slots.All() {
-		if !g.IsSiteSilent(slot) || !p.clock.IsDue(g.owners[slot].site.nextProbeAt) {
+		if !g.IsSiteSilent(slot) || !g.owners[slot].site.isProbeDue(p.clock, areHeard) {
 			slots &^= bitset.Only(slot)
 		}
 	}
@@ -129,7 +138,7 @@ func (g *Group) ProbeSilentSites(slots quorum.Slots) {
 		s := g.owners[slot].site // A dial may change it.
 		// A link with an open request needs no ping, because the answer would end the silence too.
 		if link := g.OpenVoteLink(slot, true); link != nil && link.openCount == 0 {
-			s.nextProbeAt = p.clock.Now().Add(SiteProbeInterval)
+			s.probedAt = p.clock.Now()
 			if link.isConnected {
 				p.environment.Send(link, pingFrame)
 			}
@@ -142,7 +151,7 @@ func (p *Pool) recordSiteClose(link *Link, cause error) {
 	switch s := link.getSite(); {
 	case s == nil || !link.isConnected:
 	case s.isSilent(p.clock):
-		s.nextProbeAt = time.Time{} // The next probe may find an owner to dial.
+		s.probedAt = time.Time{} // The next probe may find an owner to dial.
 	case errors.Is(cause, syscall.ECONNRESET) && link.connectedAt.Before(s.returnedAt):
 		p.RecordSiteAnswer(link)
 	}

@@ -78,7 +78,9 @@ func (r *Resolver) addLinksFrom(links []*linkpool.Link, count int, nodeIDs []top
 		case len(links) == count:
 			return links
 		case index < len(nodeIDs):
-			links = appendLink(links, r.pool.GetOrAddGroup(layout.Group(nodeIDs[index]), layout).OpenVoteLink(layout.Slot(nodeIDs[index]), true))
+			if g, slot := r.pool.GetOrAddGroup(layout.Group(nodeIDs[index]), layout), layout.Slot(nodeIDs[index]); !g.IsSkipped(slot) {
+				links = appendLink(links, g.OpenVoteLink(slot, true))
+			}
 		default:
 			links = appendLink(links, r.pool.OpenEndpointLink(linkpool.Address{Endpoint: seeds[index-len(nodeIDs)], Protocol: clientwire.VoteProtocol}))
 		}
