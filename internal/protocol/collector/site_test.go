@@ -207,6 +207,18 @@ func TestCongestedHostGetsNoFurtherPacketsInAnyGroup(t *testing.T) {
 	h.requireReason(call, certificate.ReasonQuorumMet)
 }
 
+func TestRequestsToACongestedHostAreOptional(t *testing.T) {
+	h := newSiteHarness(t)
+	h.endorse(h.runCall(allSites>>1), clientwire.LoadNormal)
+	for range 20 {
+		h.startNextCall()
+		late := h.voteAt(allSites >> 1)
+		require.Equal(t, "IsOptional of the request to slot 5", late[0].message.(*clientwire.VoteRequest).IsOptional, true)
+		h.advanceTime(queueDelay)
+		h.endorse(late, clientwire.LoadNormal)
+	}
+}
+
 func TestAllOwnersAreAskedWhenEverySiteFallsSilentTogether(t *testing.T) {
 	h := newSiteHarness(t)
 	for range 10 {
@@ -254,11 +266,11 @@ func TestHandshakesWithARestartedSiteAreSpread(t *testing.T) {
 	for range siteGroupCount {
 		runCall()
 	}
-	if limit := 2 * siteGroupCount / 4; len(h.links) > limit {
-		t.Errorf("one call to each group caused %d dials, expected at most %d", len(h.links), limit)
-	}
-	for range linkpool.MaxRedialSpread / siteCallGap {
-		runCall()
+	require.Equal(t, "the number of dials after one call to each group", len(h.links), 2)
+	for index := range linkpool.MaxRedialSpread / siteCallGap {
+		if runCall(); index == linkpool.MaxRedialSpread/2/siteCallGap && (len(h.links) < siteGroupCount/2 || len(h.links) > 3*siteGroupCount/2) {
+			t.Errorf("%d of %d owners were dialed in the middle of the spread, expected about half", len(h.links), 2*siteGroupCount)
+		}
 	}
 	require.Equal(t, "the number of dials after MaxRedialSpread", len(h.links), 2*siteGroupCount)
 }

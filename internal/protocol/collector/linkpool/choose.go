@@ -32,13 +32,16 @@ func (g *Group) isSpare(slot int) bool {
 	return (slot+len(g.owners)-g.firstSlot)%len(g.owners) >= g.Layout.Majority()
 }
 
-// getLag returns the number of unanswered requests. It is far higher without a connection, and highest if that would be spare or the owner is skipped.
+// getLag returns the number of unanswered requests, plus one on a congested host.
+// It is far higher without a connection, and highest if that would be spare or the owner is skipped.
 func (g *Group) getLag(slot int) int {
 	switch link := g.GetConnectedLink(slot); {
 	case g.IsSkipped(slot), link == nil && g.isSpare(slot):
 		return math.MaxInt
 	case link == nil:
 		return math.MaxInt - 1
+	case link.IsHostCongested():
+		return link.openCount + 1
 	default:
 		return link.openCount
 	}

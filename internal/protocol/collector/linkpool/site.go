@@ -21,7 +21,7 @@ const (
 	// TCP retransmitting on two more links, so without such a report they are UnheardSiteProbeInterval apart.
 	SiteProbeInterval, UnheardSiteProbeInterval = time.Second, 20 * time.Second
 	// MaxRedialSpread bounds the time over which a client spreads its handshakes with a site that has returned.
-	MaxRedialSpread = 20 * time.Second
+	MaxRedialSpread = 40 * time.Second
 )
 
 // site is what the vote links to the owners of one site have observed since the last frame on any of them.
@@ -81,7 +81,7 @@ func (p *Pool) RecordSiteAnswer(link *Link) {
 		return
 	}
 	if outage := s.skippedAt.Sub(s.firstAskedAt); !s.skippedAt.IsZero() && outage >= SiteProbeInterval {
-		p.spreadRedials(s, min(outage, MaxRedialSpread))
+		p.spreadRedials(s, min(2*outage, MaxRedialSpread))
 		s.returnedAt = p.clock.Now()
 	}
 	*s = site{returnedAt: s.returnedAt}
@@ -89,11 +89,12 @@ func (p *Pool) RecordSiteAnswer(link *Link) {
 
 // spreadRedials gives each owner of s a random time within spread, before which it is dialed only if a majority needs it.
 // All clients notice a site's restart together, and their handshakes would otherwise delay its recovery and their own calls.
+// The first quarter of spread is left to that recovery.
 func (p *Pool) spreadRedials(s *site, spread time.Duration) {
 	for _, g := range p.listGroups() {
 		for slot := range g.owners {
 			if o := &g.owners[slot]; o.site == s {
-				o.deferredUntil = p.clock.Now().Add(time.Duration(p.random.Int64N(int64(spread))))
+				o.deferredUntil = p.clock.Now().Add(spread - time.Duration(p.random.Int64N(int64(spread*3/4))))
 			}
 		}
 	}
