@@ -53,6 +53,13 @@ type Dialer struct {
 	Timeout time.Duration
 	// lastAttemptAt is set while all addresses have been dialed and none has answered.
 	lastAttemptAt atomic.Pointer[time.Time]
+	// reached is that of the last successful Dial, if its endpoint has a host name.
+	reached atomic.Pointer[reachedAddress]
+}
+
+type reachedAddress struct {
+	cache         *hostCache
+	name, address string
 }
 
 // HandshakeFunc runs the TLS handshake on a TCP connection.
@@ -69,6 +76,13 @@ func (d *Dialer) Dial(ctx context.Context, endpoint string, handshake HandshakeF
 func (d *Dialer) IsStalled() bool {
 	startedAt := d.lastAttemptAt.Load()
 	return startedAt != nil && time.Since(*startedAt) >= stallTimeout
+}
+
+// HasHostMoved reports whether the host name of the last successful Dial no longer has the address that was reached. It does not
+// wait for the name servers, so only a later call sees the result of the lookup that it starts. It is safe for concurrent use.
+func (d *Dialer) HasHostMoved() bool {
+	reached := d.reached.Load()
+	return reached != nil && reached.cache.isAddressRemoved(reached.name, reached.address)
 }
 
 type connectFunc func(ctx context.Context, address string) (net.Conn, error)
@@ -95,6 +109,9 @@ func (d *Dialer) dialWith(ctx context.Context, cache *hostCache, connect connect
 	if err != nil {
 		_ = winner.conn.Close()
 		return nil, err
+	}
+	if needsLookup(name) {
+		d.reached.Store(&reachedAddress{cache, name, winner.address})
 	}
 	return established, nil
 }

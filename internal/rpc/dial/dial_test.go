@@ -221,3 +221,27 @@ func TestOnlyTheFirstLookupIsAwaited(t *testing.T) {
 		}
 	})
 }
+
+func TestDialerNoticesThatItsHostHasMoved(t *testing.T) {
+	runOnFakeNetwork(t, func(t *testing.T, n *fakeNetwork) {
+		var dialer Dialer
+		n.setAnswer(time.Second, nil, "old")
+		_, err := n.dialHost(t.Context(), &dialer)
+		require.NoError(t, err)
+		// checkRepeatedly returns the last result of calls that span two intervals.
+		checkRepeatedly := func() (hasMoved bool) {
+			for range 100 {
+				time.Sleep(2 * moveCheckInterval / 100)
+				hasMoved = dialer.HasHostMoved()
+			}
+			return hasMoved
+		}
+		n.setAnswer(time.Second, errResolverTimeout)
+		require.Equal(t, "HasHostMoved while the name servers fail", checkRepeatedly(), false)
+		n.setAnswer(time.Second, nil, "new", "old")
+		require.Equal(t, "HasHostMoved with a further address", checkRepeatedly(), false)
+		n.setAnswer(time.Second, nil, "new")
+		require.Equal(t, "HasHostMoved with only another address", checkRepeatedly(), true)
+		require.Equal(t, "the number of lookups in six intervals, and of the dial", n.lookupCount.Load(), 7)
+	})
+}

@@ -15,6 +15,8 @@ import (
 const (
 	// refreshDelay is how long after a lookup's start a dial prefers its result to the known addresses.
 	refreshDelay = 50 * time.Millisecond
+	// moveCheckInterval separates the lookups of one name that stalled connections cause.
+	moveCheckInterval = 5 * time.Second
 	// lookupTimeout only ends a lookup that hangs. The resolver's own timeouts are shorter.
 	lookupTimeout = 2 * time.Minute
 	// maxHostCount bounds the memory for the names that a faulty verifier can report.
@@ -140,6 +142,17 @@ func (c *hostCache) addFallback(name, address string) {
 		defer c.mutex.Unlock()
 		c.getOrAddHost(name).fallback = address
 	}
+}
+
+// isAddressRemoved reports whether name has only other addresses now. It starts a lookup if the last one is moveCheckInterval old.
+func (c *hostCache) isAddressRemoved(name, address string) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entry := c.getOrAddHost(name)
+	if entry.last == nil || time.Since(entry.last.startedAt) >= moveCheckInterval {
+		c.joinLookup(name, entry)
+	}
+	return len(entry.addresses) > 0 && !slices.Contains(entry.addresses, address)
 }
 
 // rankAddress moves address to the front of the dial order if it works, and otherwise to the back.
