@@ -51,6 +51,7 @@ async function recordRun(options) {
     await workload.runFinalPhase();
     await backup.requireComplete();
     await mesh.stopResuming();
+    await backup.recoverFromDisaster(workload, scenarios.replacedIds);
     await mesh.stopNodes(mesh.nodes);
     checkReceiptsOffline(mesh, scenarios.receiptCaPath);
   } catch (error) {

@@ -21,6 +21,8 @@ function copyAtomically(source, destination) {
 }
 
 export class Scenarios {
+  replacedIds = [];
+
   constructor(mesh, faults, workload, revocations, backup, random) {
     Object.assign(this, { mesh, faults, workload, revocations, backup, random });
   }
@@ -145,6 +147,7 @@ export class Scenarios {
     await this.#runUntilSuccess(['topology', 'replace', node.id]);
     await replaceDirectory(`${oldMachine}/nodes/${node.id}/data.snapshot`, `${node.dataDirectory}.snapshot`);
     node.directoryBeforeGrowth = undefined;
+    this.replacedIds.push(node.id);
     mesh.startNodes([node]);
   }
 
