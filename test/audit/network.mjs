@@ -18,6 +18,7 @@ export class Network {
   #connections = new Set();
   #sides = [];
   #throttledNodes = [];
+  #cutLinks = [];
 
   // Makes node listen on internalPort, and serves its published peer port instead.
   async startProxy(node, internalPort) {
@@ -74,8 +75,18 @@ export class Network {
     this.#throttledNodes = [];
   }
 
+  // Separates the nodes in left from those in right. Both still reach all others.
+  async runWhileSeparated(left, right, action) {
+    this.#cutLinks = [[left, right], [right, left]];
+    this.#setSides(this.#sides);
+    await action();
+    this.#cutLinks = [];
+    this.#setSides(this.#sides);
+  }
+
   #applyPartition({ source, destination, input, isDelayed }) {
-    if (isDelayed || this.#sides.some((side) => side.includes(source) !== side.includes(destination))) input.pause();
+    const isCut = this.#cutLinks.some(([sources, destinations]) => sources.includes(source) && destinations.includes(destination));
+    if (isDelayed || isCut || this.#sides.some((side) => side.includes(source) !== side.includes(destination))) input.pause();
     else input.resume();
   }
 

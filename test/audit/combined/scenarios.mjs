@@ -226,38 +226,49 @@ export class Scenarios {
     });
   }
 
-  // Two owners miss acceptances and a revocation, and two lose them and refill slowly. Once those vote early, interruptSources
-  // gets the last two owners, the refilled ones, and a function that submits second digests for these keys.
+  // Two owners miss acceptances and stay cut off from the last two, the sources. The other two lose those records and refill slowly.
+  // Once they vote early, interruptSources runs. Its sendConflicts submits second digests for the last keys of acceptReleases.
   async #contradictEarlyVotes(group, interruptSources) {
     const { mesh, workload } = this;
     const [lagging, refilled, sources] = [group.slice(0, -4), group.slice(-4, -2), group.slice(-2)];
-    const revoke = await this.revocations.prepareRevocation();
-    await mesh.stopNodes(lagging);
-    await Promise.all([workload.acceptAfterBackup(), revoke()]);
-    await mesh.stopNodes(refilled);
-    await Promise.all(refilled.map((node) => this.faults.eraseDisk(node.dataDirectory)));
-    await mesh.network.runWhileThrottled([...lagging, ...refilled], async () => {
-      mesh.startNodes([...lagging, ...refilled]);
-      await Promise.all(refilled.map((node) => waitUntil(`${node.id} to vote early`, async () => (await mesh.callMethod(node, 'GetStatus', {})).response?.votesEarly)));
-      await interruptSources(sources, refilled, () => Promise.all(workload.releasesAfterBackup.map(async (release) => {
-        const certificate = workload.signRelease(workload.changeDigest(release), release.members.length);
-        workload.contested.push(certificate);
-        for (let index = 0; index < 3; index++) await Promise.all([workload.sendCertificate(certificate), sleep(500)]);
-      })));
+    // The load does not use these committees, so no re-check repairs their keys, and no conflict quarantines their signers.
+    const lines = [];
+    const committees = createArray(12, () => workload.createCommittee(lines, createArray(3, () => workload.createSigner(lines, [])), 3));
+    for (const { committee } of lines) if (committee) committee.stripeCount = mesh.groups.length;
+    await mesh.applyRegistry(lines);
+    const releases = [];
+    const acceptReleases = () => Promise.all(committees.flatMap((committee) => createArray(mesh.groups.length, () => {
+      releases.push(workload.createRelease(committee));
+      return mesh.callMethod(mesh.gateway, 'Verify', { certificate: workload.signRelease(releases.at(-1), 3) });
+    })));
+    const sendConflicts = () => Promise.all(releases.slice(-committees.length * mesh.groups.length).map((release, index) => {
+      if (Math.floor(index / mesh.groups.length) % mesh.groups.length !== index % mesh.groups.length) return null; // One key per committee.
+      workload.contested.push(workload.signRelease(workload.changeDigest(release), 3));
+      return mesh.callMethod(mesh.gateway, 'Verify', { certificate: workload.contested.at(-1) });
+    }));
+    await mesh.network.runWhileSeparated(lagging, sources, async () => {
+      await mesh.network.runWhileThrottled(refilled, async () => {
+        await mesh.runWhilePartitioned([lagging], () => mesh.runWhileFiltered(lagging, ['dport'], 'reject with tcp reset', async () => {
+          await acceptReleases();
+          await mesh.stopNodes(refilled);
+        }));
+        await Promise.all(refilled.map((node) => this.faults.eraseDisk(node.dataDirectory)));
+        mesh.startNodes(refilled);
+        await Promise.all(refilled.map((node) => waitUntil(`${node.id} to vote early`, async () => (await mesh.callMethod(node, 'GetStatus', {})).response?.votesEarly)));
+        await interruptSources({ sources, refilled, acceptReleases, sendConflicts });
+      });
     });
   }
 
   contradictEarlyVotesWithPausedSources(group) {
-    return this.#contradictEarlyVotes(group, (sources, _, sendConflicts) => this.faults.runWhilePaused(sources, sendConflicts));
+    return this.#contradictEarlyVotes(group, ({ sources, sendConflicts }) => this.faults.runWhilePaused(sources, sendConflicts));
   }
 
   // The early votes themselves must survive a power loss during the refill.
   contradictEarlyVotesAfterPowerLoss(group) {
-    return this.#contradictEarlyVotes(group, async (sources, refilled, sendConflicts) => {
+    return this.#contradictEarlyVotes(group, async ({ sources, refilled, acceptReleases, sendConflicts }) => {
       await this.faults.runWhilePaused(sources, async () => {
-        const firstIndex = this.workload.accepted.length;
-        await this.workload.probeCommittees(this.workload.committees.slice(-8));
-        this.workload.releasesAfterBackup.push(...this.workload.accepted.slice(firstIndex, firstIndex + 8));
+        await acceptReleases();
         await this.mesh.cutPower(refilled);
         this.mesh.startNodes(refilled);
       });
