@@ -17,3 +17,6 @@ func Value[T any](pointer *T) { loadRange(unsafe.Pointer(pointer), unsafe.Sizeof
 func Slice[T any](values []T) {
 	loadRange(unsafe.Pointer(unsafe.SliceData(values)), min(uintptr(len(values))*unsafe.Sizeof(values[0]), maxSliceBytes))
 }
+
+// String prefetches the bytes of value.
+func String(value string) { Slice(unsafe.Slice(unsafe.StringData(value), len(value))) }

@@ -71,13 +71,26 @@ func (c *Coordinator) getFacts(o *operation) verdict.Facts {
 
 func (c *Coordinator) dispatchBatch(operations []*operation) {
 	for index, o := range operations {
-		if following := operations[index+1:]; len(following) >= 2 {
-			prefetch.Value(following[1])
-			prefetch.Value(following[0].epoch)
-			prefetch.Value(following[0].Request)
-			prefetch.Slice(following[0].statements.Signatures)
-		}
+		c.prefetchFollowing(operations[index+1:])
 		c.dispatchOperation(o)
+	}
+}
+
+// prefetchFollowing follows one pointer per call, so each operation's memory has arrived by the time that it is the first.
+func (c *Coordinator) prefetchFollowing(operations []*operation) {
+	if len(operations) < 4 {
+		return
+	}
+	prefetch.Value(operations[3])
+	prefetch.Value(operations[2].epoch)
+	prefetch.Value(operations[2].Request)
+	prefetch.Slice(operations[1].epoch.Members)
+	prefetch.Slice(operations[1].statements.Signatures)
+	c.host.Store.Prefetch(operations[1].key)
+	next := operations[0]
+	prefetch.Slice(next.vote.Signers[:cap(next.vote.Signers)])
+	for index := range next.present.All() {
+		prefetch.String(next.epoch.Members[index].ID)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/base/prefetch"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/verdict"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
@@ -237,6 +238,11 @@ func (c *Coordinator) buildVote(o *operation, facts *verdict.Facts, decision ver
 func (c *Coordinator) sendDurableVotes() {
 	h, count := c.host, 0
 	for ; count < len(c.unsyncedVotes) && c.unsyncedVotes[count].position <= h.GetDurableEnd(); count++ {
+		if following := c.unsyncedVotes[count+1:]; len(following) >= 2 {
+			prefetch.Value(following[1].operation)
+			prefetch.Value(following[0].operation.Request)
+			prefetch.Slice(following[0].operation.vote.Signers)
+		}
 		switch o := c.unsyncedVotes[count].operation; {
 		case o.attempt.id != c.unsyncedVotes[count].id:
 		case h.Err() != nil || h.IsStopping():
