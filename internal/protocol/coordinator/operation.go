@@ -42,6 +42,8 @@ type operation struct {
 	// treatment says whether statements are verified. isRequeued means that o has needed a second check of signatures.
 	treatment  precheck.Treatment
 	isRequeued bool
+	// unverifiedSet is that of the key's record, for the second check. It becomes authenticSet if all of its signatures are valid.
+	unverifiedSet, authenticSet record.StatementSet
 	checked
 	voting
 

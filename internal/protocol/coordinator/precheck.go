@@ -1,10 +1,13 @@
 package coordinator
 
 import (
+	"slices"
+
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/verdict"
 	"github.com/wilhaven/qcmesh/internal/protocol/precheck"
+	"github.com/wilhaven/qcmesh/internal/signature"
 )
 
 // chooseTreatment runs before each signature check of o. Only the first may be skipped, and only for
@@ -32,4 +35,35 @@ func (c *Coordinator) requeueOperation(o *operation) {
 	c.removeDispatched(o)
 	o.attempt, o.stage, o.isRequeued = attempt{}, stageRegistryLog, true
 	c.checker.enqueue(o)
+}
+
+// rememberUnverified has a worker authenticate stored together with the second check of o. A re-check with other
+// signers would otherwise make the event loop check the signatures that only the record has.
+func (o *operation) rememberUnverified(stored *record.Stored) {
+	if stored.IsUnverified {
+		o.unverifiedSet = stored.Record.Sets[0]
+		o.unverifiedSet.Signatures = slices.Clone(o.unverifiedSet.Signatures)
+	}
+}
+
+// authenticateSets checks each unverifiedSet, after the operations' own signatures. It may run off the event
+// loop. The loop checks a forged set again, and then reports its sender.
+func authenticateSets(operations []*operation, mesh string, verifier signature.BatchVerifier) {
+	var claims []precheck.Claim
+	var claimants []*operation
+	for _, o := range operations {
+		if set := &o.unverifiedSet; set.Members != 0 {
+			claims = append(claims, precheck.Claim{Epoch: o.epoch, Round: o.Certificate.Round, Set: set, Verified: o.statements.FindEqualStatements(set)})
+			claimants = append(claimants, o)
+		}
+	}
+	if len(claims) == 0 {
+		return
+	}
+	precheck.CheckClaims(verifier, mesh, claims)
+	for index, o := range claimants {
+		if claims[index].IsAuthentic {
+			o.authenticSet = o.unverifiedSet
+		}
+	}
 }

@@ -177,10 +177,11 @@ func (c *Coordinator) mergeOwnRecord(o *operation, stored *record.Stored) *wire.
 	}
 	if o.treatment == precheck.Skip {
 		c.requeueOperation(o)
+		o.rememberUnverified(stored)
 		return nil
 	}
 	o.treatment = precheck.Verify // also for a later castVote
-	authentic := c.auditor.Authenticate(o.key, stored, o.statements)
+	authentic := c.auditor.Authenticate(o.key, stored, o.statements, o.authenticSet)
 	if !c.applyQuota(o, authentic) {
 		c.hold(o, certificate.ReasonOverloaded)
 		return nil

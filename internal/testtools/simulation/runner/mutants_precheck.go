@@ -24,7 +24,10 @@ func init() {
 			{"protocol/coordinator/vote.go", "if o.treatment == precheck.Skip {\n\t\tc.requeueOperation(o)", "if false {\n\t\tc.requeueOperation(o)"},
 		}},
 		mutant{"precheck: a vote on an unauthenticated record", []edit{
-			{"protocol/coordinator/vote.go", "c.auditor.Authenticate(o.key, stored, o.statements)", "&stored.Record"},
+			{"protocol/coordinator/vote.go", "c.auditor.Authenticate(o.key, stored, o.statements, o.authenticSet)", "&stored.Record"},
+		}},
+		mutant{"precheck: a forged record that a worker takes as authentic", []edit{
+			{"protocol/coordinator/precheck.go", "if claims[index].IsAuthentic {", "if index >= 0 {"},
 		}},
 		mutant{"precheck: a merge into an unauthenticated record", []edit{
 			{"protocol/replica/merge.go", "r.auditor.Authenticate(m.Key, stored, m.Statements)", "&stored.Record"},
