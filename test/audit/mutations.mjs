@@ -80,6 +80,7 @@ const MUTATIONS = [
   ['input', 'an unregistered epoch is refused', (model) => [[model.calls.find((call) => !call.committee && call.response).response, REFUSAL]]],
   ['input', 'a registered epoch is unknown', (model) => [[model.acceptances[0].response, { verdict: 'VERDICT_HOLD', reason: 'REASON_UNKNOWN_COMMITTEE' }]]],
   ['input', 'a malformed request is accepted', (_, events) => [[events.find((event) => event.isMalformed), { error: undefined, response: ACCEPTANCE }]]],
+  ['input', 'a malformed request may be retried', (_, events) => [[events.find((event) => event.isMalformed), { error: { code: 'unavailable', message: 'try again' } }]]],
   ['progress', 'a node crashes', (_, events) => appendEvents(events, [{ type: 'failure', message: 'node-0 exited with 2' }])],
 ];
 

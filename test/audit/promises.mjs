@@ -291,6 +291,8 @@ function* checkInputHandling(model) {
     if (call.error && !['transport', 'unavailable'].includes(call.error.code)) yield [call, `error ${JSON.stringify(call.error)} for a well-formed request`];
   }
   for (const event of model.eventsByType.get('Verify').filter(({ isMalformed, end }) => isMalformed && end)) {
+    // A verifier at its limit of connections reads no request.
+    if (event.error?.code === 'unavailable' && event.error.message.startsWith('the verifier refused the connection')) continue;
     if (!['transport', 'invalid_argument', 'resource_exhausted'].includes(event.error?.code)) yield [event, `error code ${event.error?.code} for a malformed request`];
   }
 }
