@@ -22,7 +22,7 @@ import (
 )
 
 // newCA returns a CA whose node certificates state no group size, and its ca.pem.
-func newCA(t *testing.T) (*ca.CA, string) {
+func newCA(t testing.TB) (*ca.CA, string) {
 	t.Helper()
 	issuer, err := ca.New()
 	meshtest.RequireNoError(t, err)
@@ -73,7 +73,7 @@ func newDraft(issuer *ca.CA, replicas int, nodes ...topology.NodeID) *draft {
 	return d
 }
 
-func (d *draft) signVotes(t *testing.T) *certificate.Receipt {
+func (d *draft) signVotes(t testing.TB) *certificate.Receipt {
 	t.Helper()
 	for index := range d.Votes {
 		vote := &d.Votes[index]

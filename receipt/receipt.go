@@ -121,7 +121,14 @@ func (c *Checker) hasGenesisHash() bool { return c.GenesisHash != [32]byte{} }
 
 func verifyStatements(a *certificate.Acceptance) error {
 	statement := certificate.AppendSignedBytes(nil, a.Mesh, a.Key, a.HeadDigest)
+	var batch signature.Batch
 	for index := range a.Signatures {
+		batch.Add((*[32]byte)(&a.Signers[index]), statement, &a.Signatures[index])
+	}
+	if batch.Verify() {
+		return nil
+	}
+	for index := range a.Signatures { // The batch does not say which is invalid, and fails if it is empty.
 		if !signature.Verify((*[32]byte)(&a.Signers[index]), statement, &a.Signatures[index]) {
 			return fmt.Errorf("signatures[%d] is not the signature of %s on this key and digest", index, a.Signers[index])
 		}

@@ -2,12 +2,15 @@ package receipt_test
 
 import (
 	"errors"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/attestation"
+	"github.com/wilhaven/qcmesh/internal/model/registry/registrytest"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
@@ -120,6 +123,21 @@ func TestBothImplementationsApplyTheRulesOfVersion2(t *testing.T) {
 		{"owners vouch for another digest", changeMajority(func(d *draft) { d.HeadDigest[0]++ }), "signatures[0] is not the signature"},
 		{"owners omit a signature", changeMajority(func(d *draft) { d.Signatures = d.Signatures[:1] }), "signatures has 1 elements"},
 	})
+}
+
+// BenchmarkCheckSevenSigners omits the votes' signatures, which the client has verified and which whole batches share.
+func BenchmarkCheckSevenSigners(b *testing.B) {
+	issuer, caPath := newCA(b)
+	d := newDraft(issuer.WithLayout(topology.Layout{Replicas: 6}), 6, 0, 1, 2, 3)
+	for len(d.Signers) < 7 {
+		signed := certificate.Certificate{Key: d.Key, HeadDigest: d.HeadDigest}
+		signed.Sign(d.Mesh, registrytest.DerivePrivateKey(fmt.Sprint("signer ", len(d.Signers)+1)))
+		d.Signers, d.Signatures = append(d.Signers, signed.Signatures[0].PublicKey), append(d.Signatures, signed.Signatures[0].Signature)
+	}
+	checker, signed := loadChecker(b, caPath), d.signVotes(b)
+	for b.Loop() {
+		meshtest.RequireNoError(b, checker.Check(signed))
+	}
 }
 
 func checkRuleCases(t *testing.T, caPath string, cases []ruleCase) {
