@@ -81,21 +81,22 @@ func (b *benchmark) connectWarm(ctx context.Context, p protocol, committees work
 	return verify, acceptCertificates(verify, b.signCertificates(committees, warmUpCount))
 }
 
-// A verifier admits 2,048 open requests of a single client.
+// A verifier runs 1,024 HTTP requests of one identity at a time. About 3,000 calls fit that identity's
+// share of memory, and further ones get errors instead of holds.
 const (
 	admittedConcurrency = 1024
-	overloadConcurrency = 3 * 2048
+	overloadConcurrency = 2560
 )
 
 // measureOverload compares goodput within a client's admission limit with goodput
-// at three times the limit, when the client retries each hold at once.
+// at 2.5 times the limit, when the client retries each hold at once.
 func (b *benchmark) measureOverload(ctx context.Context) error {
 	committees, err := b.registerWarmWorkload(ctx, smallShape)
 	if err != nil {
 		return err
 	}
 	supply := &certificateSupply{workload: committees}
-	b.printHeader("Overload, no backoff", "1,024: per second", "1,024: CPU µs", "6,144: per second", "6,144: CPU µs", "6,144: holds per verdict", "Goodput, %")
+	b.printHeader("Overload, no backoff", "1,024: per second", "1,024: CPU µs", "2,560: per second", "2,560: CPU µs", "2,560: holds per verdict", "Goodput, %")
 	for _, p := range []protocol{frameProtocol, streamProtocol, unaryProtocol, jsonHTTP2Protocol} {
 		err := b.measureRow(ctx, p.name, func(ctx context.Context) ([]float64, error) {
 			admitted, err := b.measureGoodput(ctx, p, supply, admittedConcurrency)
