@@ -3,6 +3,7 @@ package verdicts
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync/atomic"
@@ -19,21 +20,22 @@ import (
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
 )
 
-const shortValidity = 5 * time.Second
+const shortValidity, maxValidity = 5 * time.Second, 40 * time.Second
 
 // expiringClient presents a short-lived certificate until isRenewed is set.
 type expiringClient struct {
 	config    client.Config
+	validity  time.Duration
 	notAfter  time.Time
 	isRenewed atomic.Bool
 }
 
-func newExpiringClient(t *testing.T, mesh *meshtest.Mesh) *expiringClient {
+func newExpiringClient(t *testing.T, mesh *meshtest.Mesh, validity time.Duration) *expiringClient {
 	config, err := client.LoadConfig(meshdirectory.GetClientDirectory(mesh.Directory))
 	meshtest.RequireNoError(t, err)
-	shortLived, err := mesh.OpenAdmin().Mesh.CA.WithValidity(shortValidity).NewCredentials(credentials.FromName("client"))
+	shortLived, err := mesh.OpenAdmin().Mesh.CA.WithValidity(validity).NewCredentials(credentials.FromName("client"))
 	meshtest.RequireNoError(t, err)
-	c, getRenewed := &expiringClient{config: config, notAfter: shortLived.NotAfter()}, config.TLS.GetClientCertificate
+	c, getRenewed := &expiringClient{config: config, validity: validity, notAfter: shortLived.NotAfter()}, config.TLS.GetClientCertificate
 	config.TLS.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
 		if c.isRenewed.Load() {
 			return getRenewed(request)
@@ -63,7 +65,7 @@ func (c *expiringClient) openCalls(t *testing.T, signed *certificate.Certificate
 	meshtest.RequireNoError(t, err)
 	t.Cleanup(func() { _ = verifier.Close() })
 	calls["framed"] = func() error {
-		ctx, cancel := context.WithTimeout(t.Context(), shortValidity/2)
+		ctx, cancel := context.WithTimeout(t.Context(), c.validity/2)
 		defer cancel()
 		result, err := verifier.Verify(ctx, signed)
 		if err == nil && result.Verdict != certificate.VerdictAccept {
@@ -80,7 +82,23 @@ func TestCertificatesExpireOnOpenConnectionsUnlessRenewed(t *testing.T) {
 	signed := meshtest.SignFirst(mesh.RegisterCommittee("eur"), 1)
 	mesh.RequireReason(signed, certificate.ReasonQuorumMet) // No call within shortValidity then waits for a first commit.
 	mesh.WaitForMarks(signed)
-	expiring, renewing := newExpiringClient(t, mesh), newExpiringClient(t, mesh)
+	for validity := shortValidity; ; validity *= 2 {
+		longestRound, err := runUntilExpiry(t, mesh, signed, validity)
+		if err == nil {
+			return
+		}
+		// A connection is replaced by a call shortly before the expiry. That may be missed if the calls are this far apart.
+		if longestRound < validity/8 || validity == maxValidity {
+			t.Fatalf("with a validity of %v, and at most %v for one call per protocol: %v", validity, longestRound, err)
+		}
+		t.Logf("the machine is too slow for a validity of %v, because one call per protocol took %v: %v", validity, longestRound, err)
+	}
+}
+
+// runUntilExpiry returns the error of a call that had a valid certificate, and fails the test if a call succeeds without one.
+func runUntilExpiry(t *testing.T, mesh *meshtest.Mesh, signed *certificate.Certificate, validity time.Duration) (longestRound time.Duration, err error) {
+	roundStart := time.Now()
+	expiring, renewing := newExpiringClient(t, mesh, validity), newExpiringClient(t, mesh, validity)
 	expiringCalls, renewingCalls := expiring.openCalls(t, signed), renewing.openCalls(t, signed)
 	stream, err := expiring.openService(t, true).VerifyStream(t.Context())
 	meshtest.RequireNoError(t, err)
@@ -91,24 +109,28 @@ func TestCertificatesExpireOnOpenConnectionsUnlessRenewed(t *testing.T) {
 		_, err := stream.Receive()
 		return err
 	}
-	requireSuccess := func(calls map[string]func() error) {
+	runRound := func(calls map[string]func() error) {
 		for name, call := range calls {
-			if err := call(); err != nil {
-				t.Fatalf("%s, %v before the expiry: %v", name, time.Until(renewing.notAfter), err)
+			if callErr := call(); callErr != nil {
+				err = errors.Join(err, fmt.Errorf("%s, %v before the expiry: %w", name, time.Until(renewing.notAfter), callErr))
 			}
 		}
+		longestRound, roundStart = max(longestRound, time.Since(roundStart)), time.Now()
 	}
-	requireSuccess(expiringCalls)
-	requireSuccess(renewingCalls)
+	runRound(expiringCalls)
+	runRound(renewingCalls)
 
 	renewing.isRenewed.Store(true)
-	for pace := time.Tick(10 * time.Millisecond); time.Since(renewing.notAfter) < 200*time.Millisecond; <-pace {
-		requireSuccess(renewingCalls)
+	for pace := time.Tick(10 * time.Millisecond); err == nil && time.Since(renewing.notAfter) < 200*time.Millisecond; <-pace {
+		runRound(renewingCalls)
 	}
-	requireSuccess(renewingCalls)
+	if runRound(renewingCalls); err != nil {
+		return longestRound, err
+	}
 	for name, call := range expiringCalls {
 		if call() == nil {
 			t.Errorf("%s: a call succeeded after its certificate had expired", name)
 		}
 	}
+	return longestRound, nil
 }
