@@ -28,10 +28,23 @@ func (r *Resolver) chooseRefreshLinks() []*linkpool.Link {
 
 // chooseOtherLink returns one link that is not a recent one, if any is known. The recent
 // verifiers may all answer with an old address book, as a retired group that still runs does.
+// Successive calls draw without replacement, so one pass reaches every verifier.
 func (r *Resolver) chooseOtherLink() []*linkpool.Link {
 	recent := r.filterRecentLinks()
-	if links := r.addRandomLinks(recent, len(recent)+1); len(links) > len(recent) {
-		return links[len(recent):]
+	nodeIDs, seeds := r.directory.ListLookupTargets()
+	targetCount := len(nodeIDs) + len(seeds)
+	// The rest of one pass and a whole further one have every target.
+	for range len(r.untriedTargets) + targetCount {
+		if len(r.untriedTargets) == 0 {
+			r.untriedTargets = r.random.Perm(targetCount)
+		}
+		index := r.untriedTargets[0]
+		if r.untriedTargets = r.untriedTargets[1:]; index >= targetCount {
+			continue
+		}
+		if links := appendLink(recent, r.openTargetLink(index, nodeIDs, seeds)); len(links) > len(recent) {
+			return links[len(recent):]
+		}
 	}
 	return r.chooseRefreshLinks()
 }
@@ -72,18 +85,22 @@ func (r *Resolver) addRandomLinks(links []*linkpool.Link, count int) []*linkpool
 }
 
 func (r *Resolver) addLinksFrom(links []*linkpool.Link, count int, nodeIDs []topology.NodeID, seeds []string) []*linkpool.Link {
-	layout := r.directory.GetLayout()
 	for _, index := range r.random.Perm(len(nodeIDs) + len(seeds)) {
-		switch {
-		case len(links) == count:
-			return links
-		case index < len(nodeIDs):
-			links = appendLink(links, r.pool.GetOrAddGroup(layout.Group(nodeIDs[index]), layout).OpenVoteLink(layout.Slot(nodeIDs[index]), true))
-		default:
-			links = appendLink(links, r.pool.OpenEndpointLink(linkpool.Address{Endpoint: seeds[index-len(nodeIDs)], Protocol: clientwire.VoteProtocol}))
+		if len(links) == count {
+			break
 		}
+		links = appendLink(links, r.openTargetLink(index, nodeIDs, seeds))
 	}
 	return links
+}
+
+// openTargetLink returns a link to the element at index of nodeIDs followed by seeds.
+func (r *Resolver) openTargetLink(index int, nodeIDs []topology.NodeID, seeds []string) *linkpool.Link {
+	if index >= len(nodeIDs) {
+		return r.pool.OpenEndpointLink(linkpool.Address{Endpoint: seeds[index-len(nodeIDs)], Protocol: clientwire.VoteProtocol})
+	}
+	layout := r.directory.GetLayout()
+	return r.pool.GetOrAddGroup(layout.Group(nodeIDs[index]), layout).OpenVoteLink(layout.Slot(nodeIDs[index]), true)
 }
 
 // appendLink adds link if it is open and leads to another endpoint than those of links.

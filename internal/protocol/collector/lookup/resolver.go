@@ -57,8 +57,10 @@ type Resolver struct {
 	open []*lookup
 	// recentLinks are the last links that answered. A lookup on them needs no handshake.
 	recentLinks [FanOut]*linkpool.Link
-	isClosed    bool
-	coder       codec.Coder
+	// untriedTargets has the indexes of the lookup targets that chooseOtherLink has yet to draw in its current pass.
+	untriedTargets []int
+	isClosed       bool
+	coder          codec.Coder
 }
 
 // NewResolver returns a resolver without lookups.
