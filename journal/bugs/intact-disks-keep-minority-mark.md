@@ -13,7 +13,10 @@ Then 900 seeds passed in each variant, in groups of five and six, with and witho
 
 **Rejected.** A trusted disk could dispute every mark that it lacks. That is simpler, but one false declaration in a group of five could then void a real acceptance, and undeclared anchors would gain nothing.
 
-**What remains.** A crash that splits a commit between a registry entry and its undo entry still forgets the earlier seals. No seed reached that. The bounds on disputes, retained records and parents' edges remain too.
+**A fourth cause.** The undo entry came last in its commit, so a crash could keep a registry entry without it, and the next process forgot the earlier seals. That was known, and no seed had reached it until 400025018.
+A copied record had the same order. Each undo entry now precedes the write that it describes (`TestCrashAfterACopiedEntryKeepsNoMinorityMark`, `TestCrashAfterACopiedRecordKeepsNoMinorityMark`).
+
+**What remains.** The bounds on disputes, retained records and parents' edges.
 A 3:3 split of six owners lists both digests, of which each had a quorum of signers.
 
 **Tests.** `TestNoMinorityMarkRemainsOnceEveryOwnerIsBackWithItsDisk`, `TestSilentOwnerOfSixVoidsNoAcceptance`, `TestEvenSplitOfSixOwnersAcceptsNeitherDigest`.

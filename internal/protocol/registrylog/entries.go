@@ -52,6 +52,8 @@ type EntryStore struct {
 	host     *host.Host
 	proofs   *proofpool.Pool
 	acceptor *paxos.Acceptor
+	// BeforeWrite, unless nil, runs when host.Registry has a new entry. No crash keeps that entry without the writes of the call.
+	BeforeWrite func()
 
 	recentEntries     [][]byte
 	unsavedPlacements []unsavedValue
@@ -120,6 +122,9 @@ func (e *EntryStore) appendEntry(data []byte) {
 	}
 	e.applyEntry(entry.Data)
 	e.checkOrphans()
+	if e.BeforeWrite != nil {
+		e.BeforeWrite()
+	}
 	if !isStored {
 		e.host.Put(getEntryKey(previous.Size), 0, &entry)
 	}

@@ -205,9 +205,10 @@ func (p *disputer) voidMark(d *dispute, stored *record.Record) {
 // joinAndSaveDisputes is joinAndDispute, after which stored may be written.
 func (p *disputer) joinAndSaveDisputes(epoch *registry.Epoch, key storage.Key, stored, copied *record.Record) bool {
 	isChanged := p.joinAndDispute(epoch, key, stored, copied)
-	if len(p.table.unsaved) > 0 {
-		// No crash may leave a copied mark without its dispute. That write reuses the store's buffer, which stored aliases.
+	if len(p.table.unsaved) > 0 || len(p.lastActive.undoLog.unsaved) > 0 {
+		// No crash may leave a copy without its dispute or its undo entry. Those writes reuse the store's buffer, which stored aliases.
 		stored.Sets = stored.CopyStatements(bitset.Every)
+		p.lastActive.saveUndoLog()
 		p.table.save(p.host)
 	}
 	return isChanged

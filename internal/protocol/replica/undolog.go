@@ -57,7 +57,7 @@ func (e *undoEntry) Code(c *codec.Coder) {
 	codec.Slice(c, &e.signers, (*earlierSigners).Code)
 }
 
-// saveUndoLog appends what a batch of events has overwritten, in the same commit.
+// saveUndoLog must precede the write of each registry entry, and of each record whose signers were retained. A crash may split a commit.
 func (a *lastActive) saveUndoLog() {
 	h, undo := a.host, &a.undoLog
 	isLogChanged := undo.logSize != 0 && undo.logSize != h.Registry.Size()
@@ -93,9 +93,10 @@ func (a *lastActive) loadUndoLog() {
 			a.signers[earlier.key] = earlier.sets
 		}
 	}
-	if undo.logSize == h.Registry.Size() {
+	if undo.logSize >= h.Registry.Size() { // A crash may have lost the registry entry that followed the last undo entry.
+		undo.logSize = h.Registry.Size()
 		h.Registry.Seals.StartTracking(seals...)
 	} else {
-		undo.logSize = 0 // A crash has split a commit, or an earlier release began the recovery.
+		undo.logSize = 0 // An earlier release began the recovery, or a start appended entries before it tracked seals.
 	}
 }

@@ -49,7 +49,7 @@ func init() {
 		mutant{"rule 4: a first start that asks only the next group", []edit{{groups, "{topology.RegistryGroup, witnessGroup}", "{witnessGroup}"}}},
 		mutant{"rule 4: a first start on the answers of stale disks", []edit{{query, "(answers.intact|answers.unused).Count()", "answers.all.Count()"}}},
 		mutant{"rule 4: a first start on the answers of unvouched disks", []edit{
-			{"protocol/recovery/reports.go", "!h.Active && r.disk.GetTrust() != quorum.Trusted", "r.IsKnownStale()"},
+			{"protocol/recovery/reports.go", "!h.Active && r.disk.GetTrust()", "r.IsKnownStale() || false && r.disk.GetTrust()"},
 		}},
 		mutant{"rule 4: a first start on the answers of new witnesses", []edit{{query, "answers.intact.Count()", "answers.all.Count()"}}},
 
