@@ -230,6 +230,9 @@ func TestPrecheckForAnotherMeshIsIgnored(t *testing.T) {
 func TestForgeriesOnNewRoundsStopBeingStored(t *testing.T) {
 	runScenarioSeeds(t, 3, 1, 1, func(s *scenario) {
 		const maxForgeryCount = 25 * precheck.SampleDivisor // reached with a probability of 10^-11 per owner
+		// A restart draws a new clock, which must not be precheck.ForgerDuration ahead of this one.
+		restarted := s.nodes[0].getProcess()
+		restarted.clockBase = restarted.clockBase.Add(maxClockOffset)
 		forger, forgery := s.addForger(), forgeSubmission(certificateX)
 		s.dateEpoch()
 		isCaught := func(n *node) bool { return n.getProcess().verifier.Auditor.IsForger(forger.identity) }
