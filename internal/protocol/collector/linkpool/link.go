@@ -35,6 +35,7 @@ type Link struct {
 	IsSpare bool
 
 	owner         *owner // nil if the link was opened by address, and not for a slot of a group
+	machine       *machine
 	keyGeneration topology.KeyGeneration
 	isConnected   bool
 	isClosed      bool
@@ -52,8 +53,15 @@ type Link struct {
 	VotedAt, AddressCheckAt time.Time
 }
 
+func (p *Pool) newLink(address Address) *Link {
+	return &Link{Address: address, machine: p.getOrAddMachine(address.Endpoint), openedAt: p.clock.Now()}
+}
+
 // IsOpen reports whether l is not nil, and is connecting or connected.
 func (l *Link) IsOpen() bool { return l != nil && !l.isClosed }
+
+// CountOpenRequests returns the number of unanswered requests.
+func (l *Link) CountOpenRequests() int { return l.openCount }
 
 // IsConnected reports whether the handshake of l has succeeded.
 func (l *Link) IsConnected() bool { return l.isConnected }

@@ -94,13 +94,16 @@ func (r *Resolver) addLinksFrom(links []*linkpool.Link, count int, nodeIDs []top
 	return links
 }
 
-// openTargetLink returns a link to the element at index of nodeIDs followed by seeds.
+// openTargetLink returns a link to the element at index of nodeIDs followed by seeds, or nil if that owner is skipped.
 func (r *Resolver) openTargetLink(index int, nodeIDs []topology.NodeID, seeds []string) *linkpool.Link {
 	if index >= len(nodeIDs) {
 		return r.pool.OpenEndpointLink(linkpool.Address{Endpoint: seeds[index-len(nodeIDs)], Protocol: clientwire.VoteProtocol})
 	}
 	layout := r.directory.GetLayout()
-	return r.pool.GetOrAddGroup(layout.Group(nodeIDs[index]), layout).OpenVoteLink(layout.Slot(nodeIDs[index]), true)
+	if g, slot := r.pool.GetOrAddGroup(layout.Group(nodeIDs[index]), layout), layout.Slot(nodeIDs[index]); !g.IsSkipped(slot) {
+		return g.OpenVoteLink(slot, true)
+	}
+	return nil
 }
 
 // appendLink adds link if it is open and leads to another endpoint than those of links.
