@@ -44,15 +44,16 @@ func newNodeCommand(global *globalOptions) *cobra.Command {
 	return command
 }
 
-// shareHostCPUs sets the process's thread count, unless the environment has set it.
+// shareHostCPUs sets the node's thread count. GOMAXPROCS in the environment overrides its share of the host.
 func shareHostCPUs(nodeConfig *config.Node) {
 	if os.Getenv("GOMAXPROCS") != "" {
+		nodeConfig.SetThreadCount(runtime.GOMAXPROCS(0))
 		return
 	}
 	// Without /proc the host's size is unknown, and the node keeps all CPUs that it is allowed.
 	if proc, err := procfs.NewDefaultFS(); err == nil {
 		if stat, err := proc.Stat(); err == nil {
-			runtime.GOMAXPROCS(nodeConfig.ChooseThreadCount(runtime.GOMAXPROCS(0), len(stat.CPU)))
+			nodeConfig.SetThreadCount(nodeConfig.ChooseThreadCount(runtime.GOMAXPROCS(0), len(stat.CPU)))
 		}
 	}
 }

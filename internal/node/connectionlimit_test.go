@@ -20,7 +20,7 @@ func TestOnlyDescriptorsAndMemoryBoundTheClients(t *testing.T) {
 	} {
 		limit := chooseConnectionLimit(test.descriptorShare, test.memoryBytes)
 		require.Equal(t, "the limit", limit, test.expected)
-		policy, admittedCount := newPolicy(limit), 0
+		policy, admittedCount := newPolicy(limit, 1), 0
 		for policy.GetAccount(fmt.Sprint("service-", admittedCount)).Acquire(admission.Connections, 1) {
 			admittedCount++
 		}

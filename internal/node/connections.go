@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"hash/maphash"
 	"net"
-	"runtime"
 
 	"github.com/wilhaven/qcmesh/internal/node/api"
 	"github.com/wilhaven/qcmesh/internal/protocol/admission"
@@ -12,9 +11,9 @@ import (
 )
 
 // newPolicy divides the connections that clients may have, and takes a few more for administrators.
-func newPolicy(limit connectionLimit) *admission.Policy {
+func newPolicy(limit connectionLimit, threadCount int) *admission.Policy {
 	return admission.NewPolicy(admission.Config{
-		ThreadCount: runtime.GOMAXPROCS(0), ConnectionCount: limit.count, AdministratorConnectionCount: 2 * getReserveSize(),
+		ThreadCount: threadCount, ConnectionCount: limit.count, AdministratorConnectionCount: 2 * getReserveSize(),
 		IsAdministrator: func(name string) bool { return credentials.FromName(name).Role == credentials.RoleAdministrator },
 	})
 }

@@ -154,6 +154,8 @@ type Node struct {
 	// AnchorPath is empty for the default; see GetAnchorPath.
 	AnchorPath  string
 	Credentials *credentials.Credentials
+	// threadCount is 0 unless SetThreadCount has been called.
+	threadCount int
 }
 
 // GetGroup returns the node's group.

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"runtime"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -24,6 +25,17 @@ func TestOnlyNodesWithoutALimitOfTheirOwnDivideTheHost(t *testing.T) {
 		}
 		if actual := node.ChooseThreadCount(test.allowedCPUCount, test.hostCPUCount); actual != test.expected {
 			t.Errorf("%+v: the thread count is %d", test, actual)
+		}
+	}
+}
+
+func TestOnlyANodeWithOneThreadGetsProcessorsForBackgroundWork(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	for threadCount, expected := range map[int]int{1: 3, 2: 2, 10: 10} {
+		var node Node
+		node.SetThreadCount(threadCount)
+		if actual := runtime.GOMAXPROCS(0); actual != expected || node.GetThreadCount() != threadCount {
+			t.Errorf("after SetThreadCount(%d), GOMAXPROCS is %d and the thread count %d, expected %d and %[1]d", threadCount, actual, node.GetThreadCount(), expected)
 		}
 	}
 }

@@ -5,11 +5,16 @@ import "time"
 // batcher spaces the loop's reads of its connections while a commit is in flight. A vote must wait for that commit
 // anyway, so the requests that arrive meanwhile share the wake-up of its completion. The interval bounds the work that
 // is left for then, so a busy loop still overlaps its work with the disk. See journal/decisions/read-interval.md.
+//
+// Each commit costs three wake-ups, whatever it carries. On a busy host those delay all nodes by more than the interval
+// does, so there it also applies between commits.
 type batcher struct {
 	// putCount is that since sampleStart.
 	putCount    int
 	sampleStart time.Time
 	interval    time.Duration
+	// hostUtilization is the last result of the loop's hostLoadSampler.
+	hostUtilization float64
 }
 
 // chooseInterval returns the minimum time between two reads during a commit, or 0.
@@ -19,16 +24,26 @@ func (b *batcher) chooseInterval(now time.Time) time.Duration {
 		if float64(b.putCount) >= minBatchedPutRate*elapsed.Seconds() {
 			interval = min(elapsed*putsPerRead/time.Duration(b.putCount), maxReadInterval)
 		}
-		*b = batcher{sampleStart: now, interval: interval}
+		b.putCount, b.sampleStart, b.interval = 0, now, interval
 	}
 	return b.interval
 }
 
-// chooseReadInterval is 0 unless the loop has nothing to do but wait for a commit.
+// getIdleInterval returns the part of the last interval that applies while no commit is in flight.
+func (b *batcher) getIdleInterval() time.Duration {
+	share := (b.hostUtilization - minBusyHostUtilization) / (maxBusyHostUtilization - minBusyHostUtilization)
+	return time.Duration(min(max(share, 0), 1) * float64(b.interval))
+}
+
+// chooseReadInterval is 0 unless the loop has nothing to do but wait.
 func (l *Loop) chooseReadInterval() time.Duration {
-	v := l.verifier
-	if !v.Active || v.Err() != nil || len(l.workers.pending) > 0 || v.GetDurableEnd() >= l.store.GetEnd() {
+	v, b := l.verifier, &l.store.batcher
+	if !v.Active || v.Err() != nil || len(l.workers.pending) > 0 || b.chooseInterval(v.Now) == 0 {
 		return 0
 	}
-	return l.store.batcher.chooseInterval(v.Now)
+	l.sampleHostLoadIfDue()
+	if v.GetDurableEnd() >= l.store.GetEnd() {
+		return b.getIdleInterval()
+	}
+	return b.interval
 }

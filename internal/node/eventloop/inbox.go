@@ -2,7 +2,6 @@ package eventloop
 
 import (
 	"context"
-	"runtime"
 	"sync"
 
 	"github.com/wilhaven/qcmesh/internal/protocol"
@@ -98,7 +97,6 @@ func Call[T any](ctx context.Context, l *Loop, start func(v *protocol.Verifier, 
 
 // countHandshakePermits gives handshakes half of the threads, but both of two: after a restart,
 // most votes wait for a handshake. journal/decisions/group-restart.md has the measurements.
-func countHandshakePermits() int {
-	threadCount := runtime.GOMAXPROCS(0)
+func countHandshakePermits(threadCount int) int {
 	return max(threadCount/2, min(threadCount, 2))
 }

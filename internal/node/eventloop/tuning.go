@@ -24,6 +24,10 @@ const (
 	maxReadInterval = 3 * time.Millisecond
 	// minBatchedPutRate is the number of records per second below which the interval's timer costs more than it saves.
 	minBatchedPutRate = 1000
+	// Between commits, the interval rises from 0 to its full length while the utilization of the host's CPUs rises from
+	// minBusyHostUtilization to maxBusyHostUtilization. See journal/decisions/shared-hosts.md.
+	minBusyHostUtilization, maxBusyHostUtilization = 0.4, 0.7
+	hostSampleInterval                             = 500 * time.Millisecond
 )
 
 const (
