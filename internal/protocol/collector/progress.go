@@ -1,9 +1,11 @@
 package collector
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector/linkpool"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector/timing"
@@ -44,7 +46,17 @@ func (c *Collector) extendAttempt(a *attempt) {
 // awaited owner may never answer, so a majority may need them. It also replaces stalled links, because
 // TCP's backoff can outlast a partition by many seconds.
 func (c *Collector) askUnreachedOwners(a *attempt) {
+	var probed quorum.Slots
 	for slot := range a.group.Layout.Replicas {
+		// A busy mesh has many overdue calls, so a lost site gets at most a probe from one that lacks votes.
+		isSkipped := a.awaited[slot] == nil && a.voted.Count() < a.group.Layout.Majority() && a.group.IsSkipped(slot)
+		if isSkipped && !c.clock.IsDue(a.optional.sentAt.Add(maxSkipTime)) {
+			continue
+		}
+		if isSkipped && a.group.IsSiteSilent(slot) {
+			probed |= bitset.Only(slot)
+			continue
+		}
 		a.group.CloseIfFailed(slot, a.isCongested && a.voted != 0)
 		if link := a.awaited[slot]; link != nil && !link.IsOpen() {
 			a.awaited[slot] = nil
@@ -54,6 +66,37 @@ func (c *Collector) askUnreachedOwners(a *attempt) {
 		if isUnreached && a.repair.requestCounts[slot] < clientwire.MaxRequestsPerAttempt {
 			c.askOwners(a, bitset.Only(slot), c.clock.IsDue(a.group.GetDialedAt(slot).Add(progressCheckInterval)))
 		}
+	}
+	a.group.ProbeSilentSites(probed, false)
+}
+
+// askNeededOwners asks the owners that were left out, if no majority is possible without them. Those of a lost site come last.
+func (c *Collector) askNeededOwners(a *attempt) {
+	g := a.group
+	for _, includesSkipped := range [...]bool{false, true} {
+		if (a.voted | a.getAwaited()).Count() >= g.Layout.Majority() {
+			return
+		}
+		var slots quorum.Slots
+		for slot := range g.Layout.Replicas {
+			if !a.repair.asked.Has(slot) && (includesSkipped || !g.IsSkipped(slot)) {
+				slots |= bitset.Only(slot)
+			}
+		}
+		c.askOwners(a, slots, true)
+	}
+}
+
+// reviewSkippedOwners considers the owners that a has not asked, and that the sender of vote has lately heard. It asks
+// them if too many of the others are reported as silent, and otherwise only probes their site.
+func (c *Collector) reviewSkippedOwners(a *attempt, vote *clientwire.Vote) {
+	heard := (bitset.Only(a.group.Layout.Replicas) - 1) &^ a.repair.asked &^ vote.SilentPeers
+	switch {
+	case heard == 0:
+	case (a.voted | a.getAwaited()&^a.pings.silent).Count() < a.group.Layout.Majority():
+		c.askOwners(a, heard, true)
+	default:
+		a.group.ProbeSilentSites(heard, true)
 	}
 }
 
@@ -77,6 +120,7 @@ func (a *attempt) awaitsHandshakes(pool *linkpool.Pool) bool {
 // awaitsRetransmissions reports whether a lacks a majority of votes only because of a congested path. A retry would discard the votes so far.
 func (a *attempt) awaitsRetransmissions(clock *timing.Clock) bool {
 	majority := a.group.Layout.Majority()
-	return a.isCongested && a.voted != 0 && a.failure.IsZero() && a.voted.Count() < majority && (a.voted|a.getAwaited()).Count() >= majority &&
+	isCongested := a.isCongested || slices.ContainsFunc(a.awaited[:], (*Link).IsHostCongested)
+	return isCongested && a.voted != 0 && a.failure.IsZero() && a.voted.Count() < majority && (a.voted|a.getAwaited()).Count() >= majority &&
 		!clock.IsDue(a.optional.sentAt.Add(linkpool.LinkTimeout))
 }

@@ -33,6 +33,9 @@ type owner struct {
 	dialedAt     time.Time
 	failureCount int
 	lastError    error
+	// site is nil if the owner has none. deferredUntil is set by spreadRedials.
+	site          *site
+	deferredUntil time.Time
 }
 
 func (o *owner) delayRedial(p *Pool, cause error) {
@@ -65,16 +68,22 @@ func (g *Group) GetDialedAt(slot int) time.Time { return g.owners[slot].dialedAt
 func (g *Group) CloseIfFailed(slot int, isCongested bool) {
 	link := g.owners[slot].voteLink
 	g.pool.CloseIfUnusable(link)
-	if isCongested && link.IsOpen() && link.openCount > 0 && link.keptUntil.IsZero() {
+	if (isCongested || link.IsHostCongested()) && link.IsOpen() && link.openCount > 0 && link.keptUntil.IsZero() {
 		link.keptUntil = g.pool.clock.Now().Add(LinkTimeout)
 	}
 	g.pool.CloseIfStalled(link)
 }
 
 // OpenVoteLink returns the link to the owner at slot, and opens one if there is none. It returns
-// nil if the owner lags by MaxLag requests or, unless isNeeded is set, has failed recently or is silent.
+// nil if the owner lags by MaxLag requests or, unless isNeeded is set, has failed recently, is silent or IsSkipped.
 // All requests on a silent link would reach the owner together, at the end of its pause or partition.
 func (g *Group) OpenVoteLink(slot int, isNeeded bool) *Link {
+	if !isNeeded && g.IsSkipped(slot) {
+		if g.IsSiteSilent(slot) {
+			g.owners[slot].site.skippedAt = g.pool.clock.Now()
+		}
+		return nil
+	}
 	link := g.openOwnerLink(slot, &g.owners[slot].voteLink, clientwire.VoteProtocol, isNeeded)
 	if link != nil && (link.openCount >= g.AttemptCount+MaxLag || !isNeeded && link.isSilent(g.pool.clock)) {
 		return nil
@@ -93,7 +102,9 @@ func (g *Group) openOwnerLink(slot int, link **Link, protocol string, isNeeded b
 		return *link
 	}
 	o, id := &g.owners[slot], g.Layout.Owner(g.ID, slot)
-	endpoint := g.pool.directory.GetNode(id).Endpoint
+	node := g.pool.directory.GetNode(id)
+	endpoint := node.Endpoint
+	o.site = g.pool.getOrAddSite(node.Site)
 	hasMoved := *link != nil && (*link).Endpoint != endpoint
 	if endpoint == "" || !isNeeded && !hasMoved && !g.pool.clock.IsDue(o.redialAt) {
 		return nil
@@ -106,7 +117,8 @@ func (g *Group) openOwnerLink(slot int, link **Link, protocol string, isNeeded b
 			return seed
 		}
 	}
-	*link, o.dialedAt = &Link{Address: address, Node: id, owner: o, openedAt: g.pool.clock.Now()}, g.pool.clock.Now()
+	*link, o.dialedAt = g.pool.newLink(address), g.pool.clock.Now()
+	(*link).Node, (*link).owner = id, o
 	(*link).IsSpare = protocol == clientwire.VoteProtocol && g.isSpare(slot)
 	g.pool.environment.Open(*link)
 	return *link

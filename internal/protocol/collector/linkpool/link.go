@@ -35,6 +35,7 @@ type Link struct {
 	IsSpare bool
 
 	owner         *owner // nil if the link was opened by address, and not for a slot of a group
+	machine       *machine
 	keyGeneration topology.KeyGeneration
 	isConnected   bool
 	isClosed      bool
@@ -50,6 +51,10 @@ type Link struct {
 	// VotedAt is the time of the last vote. AddressCheckAt is the earliest for the next read of
 	// the verifier's addresses. Both belong to package lookup.
 	VotedAt, AddressCheckAt time.Time
+}
+
+func (p *Pool) newLink(address Address) *Link {
+	return &Link{Address: address, machine: p.getOrAddMachine(address.Endpoint), openedAt: p.clock.Now()}
 }
 
 // IsOpen reports whether l is not nil, and is connecting or connected.
@@ -87,6 +92,7 @@ func (p *Pool) HandleConnect(link *Link, node topology.NodeID, generation topolo
 	link.Node, link.keyGeneration, link.isConnected = node, generation, true
 	link.connectedAt = p.clock.Now()
 	link.pings.roundTrip = p.clock.Now().Sub(link.openedAt) / 2 // one each for TCP and TLS
+	p.RecordSiteAnswer(link)
 	return nil
 }
 
@@ -139,6 +145,7 @@ func (p *Pool) closeLink(link *Link, cause error) {
 
 func (p *Pool) markClosed(link *Link, cause error) {
 	link.isClosed = true
+	p.recordSiteClose(link, cause)
 	if link.owner == nil {
 		delete(p.endpointLinks, link.Address)
 	} else if !errors.Is(cause, errOutdated) {
@@ -153,6 +160,7 @@ func (p *Pool) Send(link *Link, frame []byte) {
 		link.activeAt = p.clock.Now()
 	}
 	link.openCount++
+	p.recordSiteRequest(link)
 	p.environment.Send(link, frame)
 }
 
