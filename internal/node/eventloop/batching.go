@@ -7,7 +7,7 @@ import "time"
 // is left for then, so a busy loop still overlaps its work with the disk. See journal/decisions/read-interval.md.
 //
 // Each commit costs three wake-ups, whatever it carries. On a busy host those delay all nodes by more than the interval
-// does, so there it also applies between commits.
+// does, so there it is longer, and also applies between commits.
 type batcher struct {
 	// putCount is that since sampleStart.
 	putCount    int
@@ -29,10 +29,10 @@ func (b *batcher) chooseInterval(now time.Time) time.Duration {
 	return b.interval
 }
 
-// getIdleInterval returns the part of the last interval that applies while no commit is in flight.
-func (b *batcher) getIdleInterval() time.Duration {
+// getBusyHostInterval returns the minimum time between any two reads, or 0.
+func (b *batcher) getBusyHostInterval() time.Duration {
 	share := (b.hostUtilization - minBusyHostUtilization) / (maxBusyHostUtilization - minBusyHostUtilization)
-	return time.Duration(min(max(share, 0), 1) * float64(b.interval))
+	return time.Duration(min(max(share, 0), 1) * maxBusyHostFactor * float64(b.interval))
 }
 
 // chooseReadInterval is 0 unless the loop has nothing to do but wait.
@@ -43,7 +43,7 @@ func (l *Loop) chooseReadInterval() time.Duration {
 	}
 	l.sampleHostLoadIfDue()
 	if v.GetDurableEnd() >= l.store.GetEnd() {
-		return b.getIdleInterval()
+		return b.getBusyHostInterval()
 	}
-	return b.interval
+	return max(b.interval, b.getBusyHostInterval())
 }

@@ -56,7 +56,7 @@ func TestReadIntervalAppliesBetweenCommitsOnlyOnABusyHost(t *testing.T) {
 		})
 		meshtest.RequireNoError(t, err)
 		if isIdle = intervals != nil; isIdle {
-			require.Equal(t, "the intervals", intervals, []time.Duration{0, 0, time.Millisecond, 2 * time.Millisecond})
+			require.Equal(t, "the intervals", intervals, []time.Duration{0, 0, 2 * time.Millisecond, 4 * time.Millisecond})
 		}
 	}
 	for hasSample := false; !hasSample; {

@@ -24,9 +24,10 @@ const (
 	maxReadInterval = 3 * time.Millisecond
 	// minBatchedPutRate is the number of records per second below which the interval's timer costs more than it saves.
 	minBatchedPutRate = 1000
-	// Between commits, the interval rises from 0 to its full length while the utilization of the host's CPUs rises from
-	// minBusyHostUtilization to maxBusyHostUtilization. See journal/decisions/shared-hosts.md.
-	minBusyHostUtilization, maxBusyHostUtilization = 0.4, 0.7
+	// The interval of a busy host rises from 0 to maxBusyHostFactor times the above, while the utilization of its CPUs
+	// rises from minBusyHostUtilization to maxBusyHostUtilization. See journal/decisions/shared-hosts.md.
+	minBusyHostUtilization, maxBusyHostUtilization = 0.4, 0.8
+	maxBusyHostFactor                              = 2
 	hostSampleInterval                             = 500 * time.Millisecond
 )
 
