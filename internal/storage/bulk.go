@@ -62,15 +62,16 @@ func (s *Store) ReadRange(from, to Position, visit func(Record)) (next Position,
 // seekRecord points the reader at the start of a record of source at or before position, or else at the start of source.
 // It searches backward, so that the reader meets any damage after position instead of skipping it.
 func (r *segmentReader) seekRecord(source segment, position Position) error {
-	for distance := Position(2 * recordSizeEstimate); source.base+distance < position; distance *= 2 {
+	for distance, searchEnd := Position(2*recordSizeEstimate), position+1; source.base+distance < position; distance *= 2 {
 		r.reset(source, position-distance, int(min(2*distance, sequentialReadSize)))
-		for r.skipHole(); r.position <= position; r.skipHole() {
+		for r.skipHole(); r.position < searchEnd; r.skipHole() {
 			if found, isValid, err := r.probeRecord(); isValid || err != nil {
 				r.position = found.position
 				return err
 			}
-			r.position++
+			r.skipToNextTag()
 		}
+		searchEnd = position - distance
 	}
 	r.reset(source, source.base, sequentialReadSize)
 	return nil

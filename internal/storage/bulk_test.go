@@ -150,3 +150,24 @@ func TestRangeThatStartsAtDamageReportsIt(t *testing.T) {
 		t.Errorf("error = %v, expected ErrCorrupt", err)
 	}
 }
+
+func TestRangesInsideLargeValuesHaveEachRecordOnce(t *testing.T) {
+	t.Parallel()
+	thresholds := defaultLimits
+	store := openStore(t, filepath.Join(t.TempDir(), "store"), nil, &thresholds)
+	defer store.Close()
+	var expected, actual []Key
+	for index, pattern := range [][]byte{{recordTag}, {0}, {paddingByte}, {1, 2, recordTag | batchEndFlag}} {
+		for _, size := range []int{sequentialReadSize + index, 0, 3 * recordSizeEstimate} {
+			expected = append(expected, Key{Space: 1, Round: uint64(len(expected))})
+			store.Put(expected[len(expected)-1], 0, bytes.Repeat(pattern, size/len(pattern)))
+		}
+		require.NoError(t, store.writeThrough(store.GetEnd()))
+	}
+	for from, end := Position(0), store.getDurable(); from < end; {
+		var err error
+		from, err = store.ReadRange(from, min(from+20_011, end), func(found Record) { actual = append(actual, found.Key) })
+		require.NoError(t, err)
+	}
+	require.Equal(t, "the keys", actual, expected)
+}

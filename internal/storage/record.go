@@ -79,9 +79,11 @@ func sealRecord(data []byte, flags byte, salt uint64, position Position) {
 	sealBlock(header, 0, salt, uint64(position))
 }
 
+func isRecordTag(tag byte) bool { return tag&^(batchStartFlag|batchEndFlag) == recordTag }
+
 // decodeHeader returns the entry for header, if header was sealed with this salt and position.
 func decodeHeader(header []byte, salt uint64, position Position) (decoded entry, valid bool) {
-	if header[0]&^(batchStartFlag|batchEndFlag) != recordTag {
+	if !isRecordTag(header[0]) {
 		return entry{}, false
 	}
 	if _, valid := verifyBlock(header[:headerSize], salt, uint64(position)); !valid {

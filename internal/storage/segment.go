@@ -128,6 +128,17 @@ func (r *segmentReader) probeRecord() (result record, valid bool, err error) {
 	return record{entry: header, tag: data[0], value: data[headerSize:]}, true, nil
 }
 
+// skipToNextTag advances by one byte, and then past the buffered bytes with which no record can start.
+func (r *segmentReader) skipToNextTag() {
+	if r.position++; r.isBuffered(0) {
+		rest := r.buffer[r.position-r.bufferStart:]
+		if index := slices.IndexFunc(rest, isRecordTag); index >= 0 {
+			rest = rest[:index]
+		}
+		r.position += Position(len(rest))
+	}
+}
+
 // readRecord consumes the record at the current position. Its value is valid until the next read.
 func (r *segmentReader) readRecord() (record, error) {
 	result, valid, err := r.probeRecord()
@@ -156,7 +167,7 @@ func (r *segmentReader) readNextValid() (result record, skipped hole, err error)
 	if !errors.Is(err, ErrCorrupt) {
 		return result, hole{}, err
 	}
-	for start := r.position; r.position+headerSize <= r.segment.end; r.position++ {
+	for start := r.position; r.position+headerSize <= r.segment.end; r.skipToNextTag() {
 		if result, valid, err := r.probeRecord(); valid || err != nil {
 			return result, hole{start, result.position}, err
 		}

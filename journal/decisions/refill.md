@@ -83,3 +83,11 @@ At 520 MB/s, 4.4 billion decisions of 683 bytes take 96 minutes. That assumes th
 The simulator checks that an imported record never lacks a part of the one that it replaces, and that a node which claims an export has its accepted marks. Two thirds of its schedules import.
 28,000 of them had no safety violation, and one hold in which no import ran. Each of 16 mutants of the import and the outliers is detected.
 No mutant covers the atomicity of a batch with its progress, or the refusals for orphans and for a source with lost records.
+
+## Ranges inside large records
+
+The slow import with 182,000 epochs had another cause than the one guessed above. A range may start anywhere, so the source searches backward for the start of a record. Inside a
+registry entry of megabytes it probed every byte, again after each doubling of the distance, and again for each range of 128 KiB. That was 87% of the source's time in `ReadRange`, or 4 s of CPU.
+
+The search now skips the bytes that are no record tag, and probes no position twice. On six shared CPUs with all stores in memory, one run each, the import of 860 MB took 2.1 s instead of 4.7,
+and p99 during it was 2.4 times normal instead of 8.2. Of the 1.2 s before the node's fences, a quarter are registry snapshots that the next entries supersede. They stay, because all nodes take them at the same log sizes.
