@@ -53,7 +53,7 @@ func (s *Store) ReadRange(from, to Position, visit func(Record)) (next Position,
 		case errors.Is(err, io.EOF):
 			next = max(next+1, source.end)
 		case s.manifest.Load() == current:
-			return from, s.diagnoseReadError(reader, err)
+			return from, s.markers.diagnoseReadError(reader, err)
 		}
 	}
 	return next, nil
@@ -109,7 +109,7 @@ func (w *logWriter) commitWithoutJournal() error {
 	next := w.cutCommit()
 	batch := w.cutBatch(next)
 	s.mutex.Unlock()
-	batch.write = (*Store).writeOverlapped
+	batch.write = (*checkpointer).writeOverlapped
 	w.sealRecords(next, true)
 	clear(w.extents)
 	for _, step := range [...]func() error{
@@ -128,11 +128,11 @@ func (w *logWriter) commitWithoutJournal() error {
 }
 
 // writeOverlapped lets the device write each part of batch while the next is copied to the page cache. No commit runs meanwhile.
-func (s *Store) writeOverlapped(active *segment, batch []extent) error {
+func (c *checkpointer) writeOverlapped(active *segment, batch []extent) error {
 	var writeBacks errgroup.Group
 	for part := range slices.Chunk(batch, overlappedPageCount) {
 		for _, records := range part {
-			if err := s.directory.writeAt(active.file, records.data, int64(records.start-active.base)); err != nil {
+			if err := c.store.directory.writeAt(active.file, records.data, int64(records.start-active.base)); err != nil {
 				return errors.Join(err, writeBacks.Wait())
 			}
 		}

@@ -9,7 +9,7 @@ import (
 type checkpoint struct {
 	// extents are the batch and its padding. They are empty if only the other fields change.
 	extents  []extent
-	write    func(*Store, *segment, []extent) error
+	write    func(*checkpointer, *segment, []extent) error
 	version  logVersion
 	sequence uint64 // Sequence number of the first index entry after the batch.
 	origin   Origin
@@ -31,7 +31,7 @@ type checkpointer struct {
 // writeCheckpoint returns once the journal's frames up to next.version are no longer needed.
 func (c *checkpointer) writeCheckpoint(next *checkpoint) error {
 	s := c.store
-	if err := s.writeBatch(next.extents, next.write); err != nil {
+	if err := c.writeBatch(next.extents, next.write); err != nil {
 		return err
 	}
 	// The manifest lists a segment before its first write, so that Open notices if the file is lost.
@@ -70,12 +70,13 @@ func (c *checkpointer) requestFlushIfDue(end Position, sequence uint64) {
 	if count >= limits.maxFlushEntryCount || end-c.flushPosition >= limits.maxReplaySize ||
 		count >= limits.minFlushEntryCount && time.Since(c.flushTime) >= limits.flushInterval {
 		c.flushSequence, c.flushPosition, c.flushTime = sequence, end, time.Now()
-		c.store.requestFlush(sequence)
+		c.store.flusher.requestFlush(sequence)
 	}
 }
 
 // writeBatch appends batch to the active segment with write, and syncs it.
-func (s *Store) writeBatch(batch []extent, write func(*Store, *segment, []extent) error) error {
+func (c *checkpointer) writeBatch(batch []extent, write func(*checkpointer, *segment, []extent) error) error {
+	s := c.store
 	if len(batch) == 0 {
 		return nil
 	}
@@ -84,7 +85,7 @@ func (s *Store) writeBatch(batch []extent, write func(*Store, *segment, []extent
 		return err
 	}
 	active := s.manifest.Load().getActiveSegment()
-	if err := write(s, active, batch); err != nil {
+	if err := write(c, active, batch); err != nil {
 		return err
 	}
 	if err := active.file.Sync(); err != nil {
@@ -94,11 +95,11 @@ func (s *Store) writeBatch(batch []extent, write func(*Store, *segment, []extent
 }
 
 // writeInSteps gives the device one page of the log buffer at a time, so that a commit does not queue behind the whole batch.
-func (s *Store) writeInSteps(active *segment, batch []extent) error {
-	deadline := time.Now().Add(s.options.limits.maxWriteBackDuration)
+func (c *checkpointer) writeInSteps(active *segment, batch []extent) error {
+	deadline := time.Now().Add(c.store.options.limits.maxWriteBackDuration)
 	for index, records := range batch {
 		offset := int64(records.start - active.base)
-		err := s.directory.writeAt(active.file, records.data, offset)
+		err := c.store.directory.writeAt(active.file, records.data, offset)
 		if err == nil && index+1 < len(batch) && time.Now().Before(deadline) {
 			err = active.file.WriteBack(offset, int64(len(records.data)))
 		}
@@ -123,7 +124,8 @@ func (s *Store) checkActiveSegment() error {
 
 // saveJournaledRecords writes a last checkpoint, up to version, for a store that has lost its journal.
 // Only the log buffer has these records. All workers must have ended.
-func (s *Store) saveJournaledRecords(version logVersion) error {
+func (c *checkpointer) saveJournaledRecords(version logVersion) error {
+	s := c.store
 	next := *s.manifest.Load()
 	next.segments = slices.Clone(next.segments)
 	batch := extent{start: alignToSector(next.getActiveSegment().end)}
@@ -137,7 +139,7 @@ func (s *Store) saveJournaledRecords(version logVersion) error {
 	if err := s.directory.checkManifest(); err != nil {
 		return err
 	}
-	if err := s.writeBatch([]extent{batch}, (*Store).writeInSteps); err != nil {
+	if err := c.writeBatch([]extent{batch}, (*checkpointer).writeInSteps); err != nil {
 		return err
 	}
 	next.advanceLog(version)

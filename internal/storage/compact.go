@@ -6,10 +6,16 @@ import "slices"
 // See journal/decisions/storage-index.md.
 const mergeRatio = 3
 
-// compactStore does the pending work of the compactor goroutine, the only one that removes runs
-// and segments.
-func (s *Store) compactStore() error {
-	for _, work := range [...]func() error{s.compactIndex, s.pruneIfRequested, s.updateGroupFilters, s.convertPartition} {
+// compactor is the goroutine that merges, converts and prunes. No other removes runs and segments.
+type compactor struct {
+	store        *Store
+	signal       signal
+	groupFilters groupFilterSet
+}
+
+// compactStore does the pending work.
+func (c *compactor) compactStore() error {
+	for _, work := range [...]func() error{c.compactIndex, c.store.pruner.pruneIfRequested, c.updateGroupFilters, c.convertPartition} {
 		if err := work(); err != nil {
 			return err
 		}
@@ -18,9 +24,9 @@ func (s *Store) compactStore() error {
 }
 
 // compactIndex does all merges that are due.
-func (s *Store) compactIndex() error {
-	for inputs := s.selectMergeInputs(); len(inputs) > 0; inputs = s.selectMergeInputs() {
-		if err := s.replaceRuns(inputs); err != nil {
+func (c *compactor) compactIndex() error {
+	for inputs := c.selectMergeInputs(); len(inputs) > 0; inputs = c.selectMergeInputs() {
+		if err := c.replaceRuns(inputs); err != nil {
 			return err
 		}
 	}
@@ -28,8 +34,8 @@ func (s *Store) compactIndex() error {
 }
 
 // hasFreeSpace is also true if the free size is unknown.
-func (s *Store) hasFreeSpace(size int64) bool {
-	freeBytes, err := s.directory.fs.GetFreeBytes(s.directory.path)
+func (d *storeDirectory) hasFreeSpace(size int64) bool {
+	freeBytes, err := d.fs.GetFreeBytes(d.path)
 	return err != nil || freeBytes >= uint64(size)
 }
 
@@ -59,8 +65,8 @@ func computeMaxMergedSize(runs []*run) int64 {
 
 // selectRunsThatFit returns the longest suffix of runs for whose copy the volume has room. Lookups need no
 // merge, and one that filled the volume would stop the store, at every start again.
-func (s *Store) selectRunsThatFit(runs []*run) []*run {
-	for len(runs) > 0 && !s.hasFreeSpace(computeMaxMergedSize(runs)) {
+func (c *compactor) selectRunsThatFit(runs []*run) []*run {
+	for len(runs) > 0 && !c.store.directory.hasFreeSpace(computeMaxMergedSize(runs)) {
 		runs = runs[1:]
 	}
 	return runs
@@ -76,13 +82,13 @@ func splitRuns(runs []*run, thresholds *limits) (old, young []*run) {
 }
 
 // selectMergeInputs returns two or more adjacent runs that are due to be merged, or none.
-func (s *Store) selectMergeInputs() []*run {
-	current, thresholds := s.manifest.Load(), s.options.limits
+func (c *compactor) selectMergeInputs() []*run {
+	current, thresholds := c.store.manifest.Load(), c.store.options.limits
 	old, young := splitRuns(current.listMergeableRuns(), thresholds)
-	if inputs := selectYoungRuns(s.selectRunsThatFit(young), thresholds); len(inputs) > 0 || current.isConverting() {
+	if inputs := selectYoungRuns(c.selectRunsThatFit(young), thresholds); len(inputs) > 0 || current.isConverting() {
 		return inputs
 	}
-	if inputs := s.selectRunsThatFit(current.selectShrunkenPartitions(old, thresholds)); len(inputs) > 1 {
+	if inputs := c.selectRunsThatFit(current.selectShrunkenPartitions(old, thresholds)); len(inputs) > 1 {
 		return inputs
 	}
 	return nil
@@ -127,8 +133,9 @@ func (m *manifest) selectShrunkenPartitions(partitions []*run, thresholds *limit
 
 // replaceRuns merges one or more adjacent runs into one, without the entries that are superseded or whose records
 // are gone. No input may be a legacy run.
-func (s *Store) replaceRuns(inputs []*run) error {
-	created, err := s.directory.writeMergedRun(inputs, s.manifest.Load().segments, inputs[0].start, getIndexedEnd(inputs), s.startJob())
+func (c *compactor) replaceRuns(inputs []*run) error {
+	s := c.store
+	created, err := s.directory.writeMergedRun(inputs, s.manifest.Load().segments, inputs[0].start, getIndexedEnd(inputs), s.workers.startJob())
 	if err != nil {
 		return err
 	}

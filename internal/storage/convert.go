@@ -37,15 +37,16 @@ func (s *Store) IsConverting() bool { return s.manifest.Load().isConverting() }
 //
 // A conversion that filled the disk would stop a store that otherwise works. So without room for the remaining runs
 // and for one partition's temporary ones, it waits until after the next flush or prune.
-func (s *Store) convertPartition() error {
+func (c *compactor) convertPartition() error {
+	s := c.store
 	current := s.manifest.Load()
 	converted, legacy := current.splitAtLegacyRuns()
 	legacySize := sumFileSizes(legacy)
 	temporarySize := min(legacySize, int64(s.options.limits.partitionSize/8))
-	if len(legacy) == 0 || current.fork != nil || !s.hasFreeSpace(max(legacySize-sumFileSizes(converted), temporarySize)+temporarySize) {
+	if len(legacy) == 0 || current.fork != nil || !s.directory.hasFreeSpace(max(legacySize-sumFileSizes(converted), temporarySize)+temporarySize) {
 		return nil
 	}
-	builder := partitionBuilder{directory: s.directory, manifest: current, limits: s.options.limits, getTimes: s.options.GetTimes, workerCount: 1, startJob: s.startJob}
+	builder := partitionBuilder{directory: s.directory, manifest: current, limits: s.options.limits, getTimes: s.options.GetTimes, workerCount: 1, startJob: s.workers.startJob}
 	var created []*run
 	end, limit := getIndexedEnd(converted), getIndexedEnd(legacy)
 	for len(created) == 0 && end < limit {
@@ -65,6 +66,6 @@ func (s *Store) convertPartition() error {
 	if err != nil {
 		return err
 	}
-	s.compactorSignal.notify()
+	c.signal.notify()
 	return s.directory.discardRuns(legacy)
 }

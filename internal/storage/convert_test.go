@@ -120,7 +120,7 @@ func TestConversionWaitsForSpaceAndTheStoreWorks(t *testing.T) {
 	defer store.closeStore()
 	unconvertedSize := store.GetStats().UnconvertedBytes
 	require.NoError(t, load.writeBatches(store, 20, 20))
-	require.NoError(t, errors.Join(store.rotateAndFlush(), store.convertPartition()))
+	require.NoError(t, errors.Join(store.rotateAndFlush(), store.compactor.convertPartition()))
 	load.verifyPrefix(store)
 	require.Equal(t, "nothing is converted", unconvertedSize > 0 && store.GetStats().UnconvertedBytes == unconvertedSize, true)
 	spaces, err := store.ListSpaces(0, 0)
@@ -171,7 +171,7 @@ func TestConversionKeepsTheRunsOfAForkPoint(t *testing.T) {
 	interim := combineDirectories(original, newMemoryFS(1))
 	store := openMemoryStore(t, interim)
 	refillStore(t, store)
-	require.NoError(t, store.convertPartition())
+	require.NoError(t, store.compactor.convertPartition())
 	verifyCrashImage(t, crashImage{"nothing", combineDirectories(interim, original), load.copyHistory()}, OriginFormatted)
 	require.Equal(t, "the store is converting", store.IsConverting(), true)
 	require.NoError(t, store.ReleaseJournal())

@@ -52,7 +52,7 @@ func (s *Store) VisitRoundsDescending(space uint32, visit func(round uint64, cov
 		return visit(round, coversLower)
 	}
 	for {
-		current, tailRounds, err := s.copyTailRounds(space)
+		current, tailRounds, err := s.tail.copyTailRounds(space)
 		if err != nil {
 			return err
 		}
@@ -60,17 +60,17 @@ func (s *Store) VisitRoundsDescending(space uint32, visit func(round uint64, cov
 			return nil
 		}
 		if s.manifest.Load() == current {
-			return s.recordCorruption(err)
+			return s.markers.recordCorruption(err)
 		}
 	}
 }
 
 // copyTailRounds returns, in ascending order, the rounds of space in the durable log that the runs of current do not cover.
-func (s *Store) copyTailRounds(space uint32) (current *manifest, rounds []uint64, err error) {
-	s.tail.mutex.Lock()
-	defer s.tail.mutex.Unlock()
-	current, err = s.extendTailSummary()
-	return current, slices.Sorted(slices.Values(s.tail.rounds[space])), err
+func (t *tailSummary) copyTailRounds(space uint32) (current *manifest, rounds []uint64, err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	current, err = t.extendTailSummary()
+	return current, slices.Sorted(slices.Values(t.rounds[space])), err
 }
 
 // mergeRounds is VisitRoundsDescending for tailRounds and the runs, but may repeat a round.

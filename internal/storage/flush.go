@@ -7,17 +7,20 @@ import (
 
 // indexFlusher moves durable entries from memory to runs.
 type indexFlusher struct {
-	store *Store
+	store  *Store
+	signal signal
+	// target is the highest argument of requestFlush. Store.mutex guards it.
+	target uint64
 	// sorter is weak, so that a busy store reuses its buffers and an idle one releases them.
 	sorter weak.Pointer[entrySorter]
 }
 
 // requestFlush asks for the entries below sequence, whose records must be in segments, to be written to a run.
-func (s *Store) requestFlush(sequence uint64) {
-	s.mutex.Lock()
-	s.flushTarget = max(s.flushTarget, sequence)
-	s.mutex.Unlock()
-	s.flusherSignal.notify()
+func (f *indexFlusher) requestFlush(sequence uint64) {
+	f.store.mutex.Lock()
+	f.target = max(f.target, sequence)
+	f.store.mutex.Unlock()
+	f.signal.notify()
 }
 
 // flushIndex writes the segments' entries after the checkpoint to a run, and advances the checkpoint.
@@ -25,7 +28,7 @@ func (s *Store) requestFlush(sequence uint64) {
 func (f *indexFlusher) flushIndex() error {
 	s := f.store
 	s.mutex.Lock()
-	first, limit, checkpoint, target := s.recent.flushed, s.writtenSequence, s.getWrittenEnd(), s.flushTarget
+	first, limit, checkpoint, target := s.recent.flushed, s.writtenSequence, s.getWrittenEnd(), f.target
 	s.mutex.Unlock()
 	if first >= target {
 		return nil
@@ -56,7 +59,7 @@ func (f *indexFlusher) flushIndex() error {
 	s.recent.flushed = limit
 	s.mutex.Unlock()
 	s.progress.Broadcast()
-	s.compactorSignal.notify()
+	s.compactor.signal.notify()
 	return nil
 }
 

@@ -72,10 +72,11 @@ func (s *Store) HasRecordsAtForkPoint() bool {
 }
 
 // removeForkPoint durably makes the store mismatch the journal that was absent, and starts the deferred compaction.
-func (s *Store) removeForkPoint() error {
+func (w *logWriter) removeForkPoint() error {
+	s := w.store
 	if s.manifest.Load().fork == nil {
 		return nil
 	}
-	defer s.compactorSignal.notify()
+	defer s.compactor.signal.notify()
 	return s.updateManifest(func(next *manifest) { next.fork = nil })
 }

@@ -59,7 +59,7 @@ func (s *Store) findValue(key Key, mode readMode, buffers *readBuffers) ([]byte,
 		}
 		value, err := s.readValue(latest, mode, buffers)
 		if err == nil || s.manifest.Load() == before {
-			return value, s.recordCorruption(err)
+			return value, s.markers.recordCorruption(err)
 		}
 		// Pruning may have relocated the record since the lookup.
 	}
@@ -142,7 +142,7 @@ func (s *Store) searchRuns(key Key, mode readMode, block *blockBuffer, findRecen
 			return latest, found, nil
 		}
 		if s.manifest.Load() == current {
-			return entry{}, false, s.recordCorruption(err)
+			return entry{}, false, s.markers.recordCorruption(err)
 		}
 	}
 }

@@ -258,28 +258,29 @@ func (set *groupFilterSet) closeFiles() {
 }
 
 // updateGroupFilters writes at most one filter, so that merges and pruning run before the next.
-func (s *Store) updateGroupFilters() error {
+func (c *compactor) updateGroupFilters() error {
+	s := c.store
 	current := s.manifest.Load()
 	groups := current.listGroups(s.options.limits)
-	if !s.groupFilters.isLoaded {
-		s.groupFilters.loadFiles(s.directory, groups)
+	if !c.groupFilters.isLoaded {
+		c.groupFilters.loadFiles(s.directory, groups)
 	}
-	s.groupFilters.discardUnused(s.directory, current.runs)
+	c.groupFilters.discardUnused(s.directory, current.runs)
 	due := slices.IndexFunc(groups, runGroup.needsFilter)
-	if due < 0 || !s.hasFreeSpace(2*int64(countEntries(groups[due]))) {
+	if due < 0 || !s.directory.hasFreeSpace(2*int64(countEntries(groups[due]))) {
 		return nil
 	}
 	// The new file may have the name of the group's previous filter.
 	groups[due].setFilter(nil)
-	s.groupFilters.discardUnused(s.directory, current.runs)
-	created, err := s.directory.writeGroupFilter(groups[due], s.startJob())
+	c.groupFilters.discardUnused(s.directory, current.runs)
+	created, err := s.directory.writeGroupFilter(groups[due], s.workers.startJob())
 	groups[due].setFilter(created)
 	if errors.Is(err, ErrCorrupt) || errors.Is(err, errClosed) {
 		return err
 	}
 	if err == nil {
-		s.groupFilters.opened = append(s.groupFilters.opened, created)
-		s.compactorSignal.notify()
+		c.groupFilters.opened = append(c.groupFilters.opened, created)
+		c.signal.notify()
 	}
 	return nil
 }

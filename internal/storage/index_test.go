@@ -59,7 +59,7 @@ func (s *datedStore) putKey(key Key, length int) {
 	if end := s.Put(key, s.putCount, setLength(littleEndian.AppendUint64(nil, s.putCount), length)); s.putCount%50 == 0 {
 		// Without these waits, the sizes of the segments and runs would depend on the scheduler.
 		require.NoError(s.t, errors.Join(s.commitAndWait(), s.writeThrough(end), s.writer.runTask(s.writer.waitForCheckpoint)))
-		require.NoError(s.t, s.waitUntil(func() bool { return s.recent.flushed >= s.flushTarget }))
+		require.NoError(s.t, s.waitUntil(func() bool { return s.recent.flushed >= s.flusher.target }))
 	}
 }
 
@@ -77,7 +77,7 @@ func (s *datedStore) putDays(dayCount, spaceCount, keyCount int) {
 func (s *datedStore) settleIndex() {
 	require.NoError(s.t, s.rotateAndFlush())
 	waitUntil(s.t, "no merge is pending", func() bool {
-		return len(s.selectMergeInputs()) == 0 && len(s.fileSystem.findNames(runSuffix)) == len(s.manifest.Load().runs)
+		return len(s.compactor.selectMergeInputs()) == 0 && len(s.fileSystem.findNames(runSuffix)) == len(s.manifest.Load().runs)
 	})
 }
 
@@ -384,7 +384,7 @@ func TestRandomRoundsCostOneReadPerGroup(t *testing.T) {
 	requireFilters := func(step string) {
 		waitUntil(t, "each group has a filter "+step, func() bool {
 			store.countReadsOfNewKeys(generateKey)
-			store.compactorSignal.notify()
+			store.compactor.signal.notify()
 			return !slices.ContainsFunc(store.manifest.Load().listGroups(&thresholds), func(group runGroup) bool {
 				shared := group[0].groupFilter.Load()
 				return shared == nil || shared.isDamaged.Load()

@@ -139,9 +139,9 @@ func (s *largeStore) measureBackgroundWork() {
 	s.measureCommits("alone", sleep)
 	s.evictFiles()
 	s.measureCommits("beside cold lookups", func() { s.requireKey(s.getKey(s.dayCount/3, rand.N(s.dailyCount)), true) })
-	s.measureCommits("beside a partition's merge", func() { require.NoError(s.b, s.replaceRuns(s.manifest.Load().runs[:1])) })
+	s.measureCommits("beside a partition's merge", func() { require.NoError(s.b, s.compactor.replaceRuns(s.manifest.Load().runs[:1])) })
 	current := s.manifest.Load()
-	s.workers.Go(func() { _ = s.scrubFile(current, current.segments[1].getName()) }) // Close ends it.
+	s.workers.Go(func() { _ = (&scrubber{store: s.Store}).scrubFile(current, current.segments[1].getName()) }) // Close ends it.
 	s.measureCommits("beside a scrub", sleep)
 }
 
@@ -202,7 +202,7 @@ func (s *largeStore) fillStore() {
 func (s *largeStore) finishMerges() {
 	s.Put(Key{Space: math.MaxUint32}, 1, make([]byte, 8))
 	require.NoError(s.b, s.rotateAndFlush())
-	for len(s.selectMergeInputs()) > 0 {
+	for len(s.compactor.selectMergeInputs()) > 0 {
 		time.Sleep(10 * time.Millisecond)
 	}
 }
@@ -222,11 +222,11 @@ func (s *largeStore) measureLookups() {
 		s.measureStep("new key below an enormous round", 2000, func() { s.requireKey(s.getKey(s.dayCount-2, 2*s.dailyCount+rand.N(s.dailyCount)), false) })
 		s.measureStep("old key below an enormous round", 200, func() { s.requireKey(s.getKey(s.dayCount-2, rand.N(s.dailyCount)), true) })
 	} else {
-		for s.manifest.Load().listGroups(&s.thresholds)[0][0].groupFilter.Load() == nil || len(s.compactorSignal) > 0 {
+		for s.manifest.Load().listGroups(&s.thresholds)[0][0].groupFilter.Load() == nil || len(s.compactor.signal) > 0 {
 			for range 5000 {
 				getNewKey()
 			}
-			s.compactorSignal.notify()
+			s.compactor.signal.notify()
 			time.Sleep(5 * time.Second)
 		}
 		s.measureStep("new key, with group filters", 2000, getNewKey)

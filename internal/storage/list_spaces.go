@@ -24,6 +24,7 @@ func (s spaceSummaries) add(added SpaceSummary) {
 
 // tailSummary has the spaces of the log from a checkpoint, start, up to end, so that ListSpaces reads each record once.
 type tailSummary struct {
+	store      *Store
 	mutex      sync.Mutex
 	start, end Position
 	spaces     spaceSummaries // nil if invalid.
@@ -35,7 +36,7 @@ type tailSummary struct {
 func (s *Store) ListSpaces(first, last uint32) ([]SpaceSummary, error) {
 	s.tail.mutex.Lock()
 	defer s.tail.mutex.Unlock()
-	current, err := s.extendTailSummary()
+	current, err := s.tail.extendTailSummary()
 	if err != nil {
 		return nil, err
 	}
@@ -57,27 +58,28 @@ func (s *Store) ListSpaces(first, last uint32) ([]SpaceSummary, error) {
 	return slices.SortedFunc(maps.Values(joined), func(a, b SpaceSummary) int { return cmp.Compare(a.Space, b.Space) }), nil
 }
 
-// extendTailSummary returns a manifest whose runs, together with s.tail, cover the durable log. It requires s.tail.mutex.
-func (s *Store) extendTailSummary() (*manifest, error) {
-	for tail, step := &s.tail, s.startJob(); ; {
+// extendTailSummary returns a manifest whose runs, together with t, cover the durable log. It requires t.mutex.
+func (t *tailSummary) extendTailSummary() (*manifest, error) {
+	s := t.store
+	for step := s.workers.startJob(); ; {
 		durable, current := s.getDurable(), s.manifest.Load()
 		if s.GetRelocationEnd() > durable {
 			continue // The runs may lack a record that is now after durable.
 		}
-		if tail.spaces == nil || tail.start != current.checkpoint {
-			tail.start, tail.end, tail.spaces, tail.rounds = current.checkpoint, current.checkpoint, spaceSummaries{}, map[uint32][]uint64{}
+		if t.spaces == nil || t.start != current.checkpoint {
+			t.start, t.end, t.spaces, t.rounds = current.checkpoint, current.checkpoint, spaceSummaries{}, map[uint32][]uint64{}
 		}
-		err := current.visitLog(tail.end, durable, func(next record) error {
-			tail.spaces.add(SpaceSummary{next.space, next.round, s.options.GetTimes(next.getKey(), next.value)})
-			tail.rounds[next.space] = append(tail.rounds[next.space], next.round)
+		err := current.visitLog(t.end, durable, func(next record) error {
+			t.spaces.add(SpaceSummary{next.space, next.round, s.options.GetTimes(next.getKey(), next.value)})
+			t.rounds[next.space] = append(t.rounds[next.space], next.round)
 			return step()
 		})
 		if err == nil {
-			tail.end = max(tail.end, durable)
+			t.end = max(t.end, durable)
 			return current, nil
 		}
-		if tail.spaces = nil; s.manifest.Load() == current {
-			return nil, s.recordCorruption(err)
+		if t.spaces = nil; s.manifest.Load() == current {
+			return nil, s.markers.recordCorruption(err)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"strings"
+	"sync"
 )
 
 const (
@@ -67,24 +68,39 @@ func (r *recovery) markDamaged(fileName string) error {
 	return r.directory.createCorruptionMarker(fileName)
 }
 
+// corruptionMarkers records the damage that an open store finds. It is safe for concurrent use.
+type corruptionMarkers struct {
+	directory     *storeDirectory
+	manifestMutex *sync.Mutex
+	damagedNames  sync.Map // The set of the files in which recordCorruption has seen damage.
+}
+
 // recordCorruption makes the next Open salvage if err is ErrCorrupt. It returns err.
-func (s *Store) recordCorruption(err error) error {
+func (m *corruptionMarkers) recordCorruption(err error) error {
 	if !errors.Is(err, ErrCorrupt) {
 		return err
 	}
 	fileName := getDamagedName(err)
-	if _, isKnown := s.damagedNames.LoadOrStore(fileName, true); isKnown {
+	if _, isKnown := m.damagedNames.LoadOrStore(fileName, true); isKnown {
 		return err
 	}
-	return errors.Join(err, s.markCorrupt(fileName))
+	return errors.Join(err, m.markCorrupt(fileName))
+}
+
+// createMarkers repeats the attempts of recordCorruption, which may have failed.
+func (m *corruptionMarkers) createMarkers() (err error) {
+	for name := range m.damagedNames.Range {
+		err = errors.Join(err, m.markCorrupt(name.(string)))
+	}
+	return err
 }
 
 // markCorrupt creates the marker of fileName, unless the path leads to another store by now.
-func (s *Store) markCorrupt(fileName string) error {
-	s.manifestMutex.Lock()
-	defer s.manifestMutex.Unlock()
-	if err := s.directory.checkManifest(); errors.Is(err, ErrFileChanged) {
+func (m *corruptionMarkers) markCorrupt(fileName string) error {
+	m.manifestMutex.Lock()
+	defer m.manifestMutex.Unlock()
+	if err := m.directory.checkManifest(); errors.Is(err, ErrFileChanged) {
 		return err
 	}
-	return s.directory.createCorruptionMarker(fileName)
+	return m.directory.createCorruptionMarker(fileName)
 }

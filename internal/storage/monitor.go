@@ -12,17 +12,6 @@ import (
 // store. The next Open decides what the directory then holds.
 var ErrFileChanged = errors.New("storage: a file was changed from outside")
 
-// runPeriodically calls work once per interval, until it fails or the store closes.
-func (s *Store) runPeriodically(interval time.Duration, work func() error) {
-	due := make(signal, 1)
-	timer := time.AfterFunc(interval, due.notify)
-	defer timer.Stop()
-	s.runWorker(due, func() error {
-		timer.Reset(interval)
-		return work()
-	})
-}
-
 // evictExpired frees the values and index entries that a burst has left in memory. Puts evict them
 // too, but an idle store has none.
 func (s *Store) evictExpired() error {

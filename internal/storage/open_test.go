@@ -137,7 +137,7 @@ func TestInterruptedPruneResumesOnlyOnRequest(t *testing.T) {
 	store = openMemoryStore(t, interrupted)
 	defer store.closeStore()
 	openedEnd := store.GetEnd()
-	require.NoError(t, store.pruneIfRequested())
+	require.NoError(t, store.pruner.pruneIfRequested())
 	require.Equal(t, "the prune is still pending", store.manifest.Load().prunePending, true)
 	require.Equal(t, "end of the log", store.GetEnd(), openedEnd)
 	store.Prune(load.pruned)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,6 +17,21 @@ const (
 	maxDeletionPause   = time.Second
 )
 
+// pruner frees the space of pruned keys, on the compactor's goroutine.
+type pruner struct {
+	store   *Store
+	planner prunePlanner
+	delay   pruneDelay
+	// relocationEnd is the result of GetRelocationEnd.
+	relocationEnd atomic.Uint64
+
+	// mutex guards the fields below, but keys may be read without it.
+	mutex         sync.Mutex
+	keys          atomic.Pointer[KeySet]
+	isRequested   bool
+	isInterrupted bool // Open found a pending prune, and Prune has not been called since.
+}
+
 // Prune drops keys. Get and GetFingerprint report them as absent from now on; scans may return their
 // records until the space is freed, in the background. Ranges only grow, and repeating one does no I/O.
 // If no journal continued the store at Open, the space is freed only after ReleaseJournal.
@@ -22,80 +39,35 @@ const (
 // The first call also resumes a prune that a restart interrupted. Open does not, because relocated
 // records would raise the end of the log before the caller has compared it with its anchor.
 func (s *Store) Prune(keys KeySet) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if union := s.getPruned().Union(keys); s.isPruneInterrupted || !slices.Equal(union, s.getPruned()) {
-		s.pruned.Store(&union)
-		s.pruneRequested, s.isPruneInterrupted = true, false
-		s.compactorSignal.notify()
+	p := &s.pruner
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if union := s.getPruned().Union(keys); p.isInterrupted || !slices.Equal(union, s.getPruned()) {
+		p.keys.Store(&union)
+		p.isRequested, p.isInterrupted = true, false
+		s.compactor.signal.notify()
 	}
 }
 
 // getPruned returns the pruned keys, of which the manifest may still lack some.
-func (s *Store) getPruned() KeySet { return *s.pruned.Load() }
+func (s *Store) getPruned() KeySet { return *s.pruner.keys.Load() }
 
 // GetRelocationEnd returns how far a scan must continue to see the keys of the segments that
 // pruning has removed since Open: at least the end of the last record that was relocated from such a
 // segment, or that superseded one of its records; 0 before any removal. The position is durable,
 // and it is raised before the segment vanishes from scans.
-func (s *Store) GetRelocationEnd() Position { return Position(s.relocationEnd.Load()) }
+func (s *Store) GetRelocationEnd() Position { return Position(s.pruner.relocationEnd.Load()) }
 
-// waitUntil blocks until condition, which runs under mutex, holds, or the store fails or closes.
-func (s *Store) waitUntil(condition func() bool) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for {
-		switch {
-		case s.failure != nil:
-			return s.failure
-		case s.isClosing():
-			return errClosed
-		case condition():
-			return nil
-		}
-		s.progress.Wait()
-	}
-}
-
-func (s *Store) requestCheckpoint(end Position) {
-	s.mutex.Lock()
-	s.batchTarget = max(s.batchTarget, end)
-	s.mutex.Unlock()
-	s.Commit()
-}
-
-// writeThrough returns once the records up to end are in segments, so that they survive the loss of the journal.
-func (s *Store) writeThrough(end Position) error {
-	s.requestCheckpoint(end)
-	return s.waitUntil(func() bool { return s.getWrittenEnd() >= end })
-}
-
-// rotateAndFlush returns once every earlier Put is in a segment that is no longer the
-// active one, and is indexed by a run.
-func (s *Store) rotateAndFlush() error {
-	s.mutex.Lock()
-	s.rotationRequested = true
-	s.mutex.Unlock()
-	s.Commit()
-	if err := s.waitUntil(func() bool { return !s.rotationRequested }); err != nil {
-		return err
-	}
-	s.mutex.Lock()
-	sequence := s.writtenSequence
-	s.mutex.Unlock()
-	s.requestFlush(sequence)
-	return s.waitUntil(func() bool { return s.recent.flushed >= sequence })
-}
-
-func (s *Store) pruneIfRequested() error {
-	s.mutex.Lock()
-	if !s.pruneRequested || s.manifest.Load().fork != nil {
-		s.mutex.Unlock()
+func (p *pruner) pruneIfRequested() error {
+	s := p.store
+	p.mutex.Lock()
+	if !p.isRequested || s.manifest.Load().fork != nil {
+		p.mutex.Unlock()
 		return nil
 	}
-	s.pruneRequested = false
+	p.isRequested = false
 	pruned := s.getPruned()
-	s.mutex.Unlock()
+	p.mutex.Unlock()
 
 	// The rotation comes first, so that the Puts before Prune are durable before any effect of Prune is.
 	if !slices.Equal(pruned, s.manifest.Load().pruned) {
@@ -103,7 +75,7 @@ func (s *Store) pruneIfRequested() error {
 			return err
 		}
 		flushed := s.manifest.Load()
-		prunedTime, err := s.computePrunedTime(flushed, pruned, flushed.checkpoint)
+		prunedTime, err := p.computePrunedTime(flushed, pruned, flushed.checkpoint)
 		if err != nil {
 			return err
 		}
@@ -111,46 +83,47 @@ func (s *Store) pruneIfRequested() error {
 			return err
 		}
 	}
-	return s.freePrunedSpace()
+	return p.freePrunedSpace()
 }
 
 // freePrunedSpace removes segments and rewrites runs. It returns early if another call will follow.
-func (s *Store) freePrunedSpace() error {
+func (p *pruner) freePrunedSpace() error {
+	s := p.store
 	planned := s.manifest.Load()
-	targets, err := s.prunePlanner.planRemovals(planned, s.options.limits, s.startJob())
-	if err != nil || s.postponeRemovals(targets) {
+	targets, err := p.planner.planRemovals(planned, s.options.limits, s.workers.startJob())
+	if err != nil || p.postponeRemovals(targets) {
 		return err
 	}
 	for len(targets) > 0 {
 		count := countRemovalBatch(targets, planned.segmentSize)
-		if err := s.removeSegments(targets[:count], planned.checkpoint); err != nil {
+		if err := p.removeSegments(targets[:count], planned.checkpoint); err != nil {
 			return err
 		}
 		targets = targets[count:]
 		// A newer range restarts the pass, which would otherwise relocate its records.
-		if err := s.compactIndex(); err != nil || s.isPruneRequested() {
+		if err := s.compactor.compactIndex(); err != nil || p.isPruneRequested() {
 			return err
 		}
 	}
-	s.pruneDelay = pruneDelay{}
+	p.delay = pruneDelay{}
 	// The index is rewritten last, because its new runs need the disk space that the segments freed.
 	for _, usage := range s.manifest.Load().planRunRewrites(s.options.limits) {
-		inputs := s.selectRunsThatFit([]*run{usage.file})
+		inputs := s.compactor.selectRunsThatFit([]*run{usage.file})
 		if len(inputs) == 0 {
 			return nil // The prune remains pending, so the next one or the next start repeats this step.
 		}
-		if err := s.replaceRuns(inputs); err != nil {
+		if err := s.compactor.replaceRuns(inputs); err != nil {
 			return err
 		}
 	}
-	s.compactorSignal.notify() // The shrunken runs may be due for a merge.
+	s.compactor.signal.notify() // The shrunken runs may be due for a merge.
 	return s.updateManifest(func(next *manifest) { next.prunePending = false })
 }
 
-func (s *Store) isPruneRequested() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.pruneRequested
+func (p *pruner) isPruneRequested() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.isRequested
 }
 
 // countRemovalBatch returns the number of targets in the next batch, at least 1. A nearly full disk must
@@ -168,13 +141,14 @@ func countRemovalBatch(targets []fileUsage[segment], segmentSize Position) int {
 
 // removeSegments relocates the live records of targets, and deletes them once the segments have every record that
 // replaces one of theirs. It does not read a segment without live records. checkpoint is the one that planRemovals saw.
-func (s *Store) removeSegments(targets []fileUsage[segment], checkpoint Position) error {
+func (p *pruner) removeSegments(targets []fileUsage[segment], checkpoint Position) error {
+	s := p.store
 	replacementEnd, isTarget := s.GetRelocationEnd(), map[Position]bool{}
 	for _, target := range targets {
 		end := checkpoint
 		if isTarget[target.file.base] = true; target.liveSize > 0 {
 			var err error
-			if end, err = s.relocateSegment(target.file); err != nil {
+			if end, err = p.relocateSegment(target.file); err != nil {
 				return err
 			}
 		}
@@ -183,7 +157,7 @@ func (s *Store) removeSegments(targets []fileUsage[segment], checkpoint Position
 	if err := s.writeThrough(replacementEnd); err != nil {
 		return err
 	}
-	s.relocationEnd.Store(uint64(replacementEnd))
+	p.relocationEnd.Store(uint64(replacementEnd))
 	err := s.updateManifest(func(next *manifest) {
 		next.segments = slices.DeleteFunc(next.segments, func(listed segment) bool { return isTarget[listed.base] })
 	})
@@ -194,18 +168,19 @@ func (s *Store) removeSegments(targets []fileUsage[segment], checkpoint Position
 		start := time.Now()
 		err = errors.Join(err, s.directory.discardFile(target.file.file, target.file.getName()))
 		if target.size >= minPausingSize {
-			_ = s.sleepUntil(time.Now().Add(min(deletionPauseRatio*time.Since(start), maxDeletionPause))) // Close only ends the pauses.
+			_ = s.workers.sleepUntil(time.Now().Add(min(deletionPauseRatio*time.Since(start), maxDeletionPause))) // Close only ends the pauses.
 		}
 	}
 	return err
 }
 
 // relocateSegment appends the live records of target again. It returns the end of the last record that replaces one of them.
-func (s *Store) relocateSegment(target segment) (replacementEnd Position, err error) {
+func (p *pruner) relocateSegment(target segment) (replacementEnd Position, err error) {
+	s := p.store
 	var block blockBuffer
-	step := s.startJob()
+	step := s.workers.startJob()
 	err = newSegmentReader(target, target.base).visitRecords(func(next record) error {
-		end, err := s.relocateRecord(next, &block)
+		end, err := p.relocateRecord(next, &block)
 		replacementEnd = max(replacementEnd, end)
 		if err != nil || replacementEnd < s.getDurable()+relocationBatchSize {
 			return cmp.Or(err, step())
@@ -218,7 +193,8 @@ func (s *Store) relocateSegment(target segment) (replacementEnd Position, err er
 
 // relocateRecord appends source again if it is the latest record of its key. It returns the end
 // of the key's latest record, or 0 if the key is pruned.
-func (s *Store) relocateRecord(source record, block *blockBuffer) (Position, error) {
+func (p *pruner) relocateRecord(source record, block *blockBuffer) (Position, error) {
+	s := p.store
 	// Only the manifest's pruned ranges apply here. A crash would forget a newer range, and
 	// its records must then still exist.
 	key, pruned := source.getKey(), s.manifest.Load().pruned

@@ -23,22 +23,23 @@ func (d *pruneDelay) getDeadline(size Position, thresholds *limits) time.Time {
 
 // postponeRemovals reports whether targets must wait, and then requests another prune for the end of the delay.
 // They do not wait if the disk has less free space than they occupy.
-func (s *Store) postponeRemovals(targets []fileUsage[segment]) bool {
+func (p *pruner) postponeRemovals(targets []fileUsage[segment]) bool {
+	s := p.store
 	var size Position
 	for _, target := range targets {
 		size += target.size
 	}
-	deadline := s.pruneDelay.getDeadline(size, s.options.limits)
+	deadline := p.delay.getDeadline(size, s.options.limits)
 	freeBytes, err := s.directory.fs.GetFreeBytes(s.directory.path)
 	if !time.Now().Before(deadline) || err == nil && freeBytes < uint64(size) {
 		return false
 	}
 	s.workers.Go(func() {
-		if s.sleepUntil(deadline) == nil {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			s.pruneRequested = true
-			s.compactorSignal.notify()
+		if s.workers.sleepUntil(deadline) == nil {
+			p.mutex.Lock()
+			defer p.mutex.Unlock()
+			p.isRequested = true
+			s.compactor.signal.notify()
 		}
 	})
 	return true

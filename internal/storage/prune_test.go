@@ -64,8 +64,8 @@ func TestPruneWaitsUnlessTheDiskIsFull(t *testing.T) {
 	defer store.closeStore()
 	first := store.manifest.Load().segments[0]
 	targets := []fileUsage[segment]{{file: first, size: first.end - first.base}}
-	store.pruneDelay = pruneDelay{start: time.Now(), share: 1}
-	require.Equal(t, "the removal waits", store.postponeRemovals(targets), true)
+	store.pruner.delay = pruneDelay{start: time.Now(), share: 1}
+	require.Equal(t, "the removal waits", store.pruner.postponeRemovals(targets), true)
 
 	fileSystem.isFull.Store(true)
 	load.pruneThrough(store, Key{Round: 1000}, Key{Space: 1, Round: 1000}, Key{Space: 2, Round: 1000})

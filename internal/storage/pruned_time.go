@@ -15,9 +15,9 @@ func (s *Store) GetPrunedTime() (uint64, error) {
 	for {
 		durable, pruned := s.getDurable(), s.getPruned()
 		current := s.manifest.Load()
-		prunedTime, err := s.computePrunedTime(current, pruned, durable)
+		prunedTime, err := s.pruner.computePrunedTime(current, pruned, durable)
 		if err == nil || s.manifest.Load() == current {
-			return prunedTime, s.recordCorruption(err)
+			return prunedTime, s.markers.recordCorruption(err)
 		}
 	}
 }
@@ -40,11 +40,11 @@ type prunedTimeSearch struct {
 }
 
 // computePrunedTime returns the prunedTime that current needs with pruned, for the log up to durable.
-func (s *Store) computePrunedTime(current *manifest, pruned KeySet, durable Position) (uint64, error) {
+func (p *pruner) computePrunedTime(current *manifest, pruned KeySet, durable Position) (uint64, error) {
 	if slices.Equal(pruned, current.pruned) {
 		return current.prunedTime, nil
 	}
-	search := prunedTimeSearch{s, current, pruned, s.startJob(), current.prunedTime}
+	search := prunedTimeSearch{p.store, current, pruned, p.store.workers.startJob(), current.prunedTime}
 	err := current.visitLog(current.checkpoint, durable, search.addRecord)
 	// The latest records come first, so that the timelines exclude most of the others.
 	for _, source := range slices.Backward(current.runs) {

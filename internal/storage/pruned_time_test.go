@@ -18,9 +18,9 @@ func (s *datedStore) requirePrunedTime(expected uint64) {
 func (s *datedStore) requirePrunedTimeAfter(keys KeySet, expected uint64) {
 	s.t.Helper()
 	pruned := s.getPruned().Union(keys)
-	s.pruned.Store(&pruned) // Unlike Prune, this does not wake the compactor.
+	s.pruner.keys.Store(&pruned) // Unlike Prune, this does not wake the compactor.
 	s.requirePrunedTime(expected)
-	s.pruned.Store(new(s.manifest.Load().pruned))
+	s.pruner.keys.Store(new(s.manifest.Load().pruned))
 	s.Prune(keys)
 	s.waitForPrune(pruned)
 	s.requirePrunedTime(expected)

@@ -94,7 +94,7 @@ func TestDamageBehindThePageCacheIsSalvaged(t *testing.T) {
 		// A merge would replace the damaged run with a copy of its intact cached content.
 		waitUntil(t, "no merge is pending", func() bool {
 			runs := running.manifest.Load().runs
-			return len(running.selectMergeInputs()) == 0 && len(fileSystem.findNames(runSuffix)) == len(runs)
+			return len(running.compactor.selectMergeInputs()) == 0 && len(fileSystem.findNames(runSuffix)) == len(runs)
 		})
 		damagedName := fileSystem.findNames(suffix)[0]
 		fileSystem.mutex.Lock()

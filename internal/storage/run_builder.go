@@ -47,7 +47,7 @@ type partitionBuilder struct {
 	getTimes  func(Key, []byte) Times
 	// workerCount segments are read at once.
 	workerCount int
-	// startJob is like Store.startJob.
+	// startJob is like workerGroup.startJob.
 	startJob func() (step func() error)
 }
 

@@ -31,7 +31,7 @@ func (s *Store) ScanSummaries(buffer []Summary, from, to Position, limit int) (s
 		reader.reset(current.findSegment(next, durable), next, readSize)
 		summaries, err = scanSegment(reader, summaries, to, limit)
 		if err != nil && s.manifest.Load() == current {
-			return nil, from, s.diagnoseReadError(reader, err)
+			return nil, from, s.markers.diagnoseReadError(reader, err)
 		}
 		next = min(reader.position, to)
 	}
@@ -92,7 +92,7 @@ func (s *Store) ReadRecords(positions []Position, visit func(key Key, value []by
 		if position >= reader.segment.base {
 			stored, err := reader.readRecord()
 			if err != nil && s.manifest.Load() == current {
-				return s.diagnoseReadError(reader, err)
+				return s.markers.diagnoseReadError(reader, err)
 			}
 			if err != nil {
 				reader.reset(segment{}, 0, 0)
@@ -134,12 +134,12 @@ func (m *manifest) prefetchReads(positions []Position, durable Position) []Posit
 
 // diagnoseReadError tells corruption from a wrong position argument, which must not cause a
 // salvage, by reading the segment from its start.
-func (s *Store) diagnoseReadError(reader *segmentReader, err error) error {
-	if _, isKnown := s.damagedNames.Load(reader.segment.getName()); isKnown || !errors.Is(err, ErrCorrupt) {
+func (m *corruptionMarkers) diagnoseReadError(reader *segmentReader, err error) error {
+	if _, isKnown := m.damagedNames.Load(reader.segment.getName()); isKnown || !errors.Is(err, ErrCorrupt) {
 		return err
 	}
 	if err := newSegmentReader(reader.segment, 0).visitRecords(func(record) error { return nil }); err != nil {
-		return s.recordCorruption(err)
+		return m.recordCorruption(err)
 	}
 	return fmt.Errorf("storage: position %d is not the start of a record", reader.position)
 }

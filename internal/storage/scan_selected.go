@@ -60,7 +60,7 @@ func (s *Store) ScanSelected(selection Selection, from ScanCursor, to Position, 
 			return summaries, next, nil
 		}
 		if s.manifest.Load() == current {
-			return nil, from, s.recordCorruption(err)
+			return nil, from, s.markers.recordCorruption(err)
 		}
 	}
 	return nil, from, nil

@@ -204,7 +204,7 @@ func TestPruneFreesLogAndIndexSpace(t *testing.T) {
 	defer store.closeStore()
 	before := store.GetStats().BytesWritten
 	store.Prune(load.pruned)
-	require.NoError(t, store.pruneIfRequested())
+	require.NoError(t, store.pruner.pruneIfRequested())
 	require.Equal(t, "bytes written after repeating Prune", store.GetStats().BytesWritten, before)
 	for round, expected := range map[uint64]bool{0: false, 4499: false, 4500: true} {
 		_, found, err := store.GetFingerprint(Key{Space: 1, Round: round})

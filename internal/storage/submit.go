@@ -112,7 +112,7 @@ func (w *logWriter) submitRecords() (isHandled bool) {
 // canSubmit reports whether next needs only a direct write to location. It requires Store.mutex.
 func (w *logWriter) canSubmit(next commit, location fileRange) bool {
 	s, journal := w.store, w.journal
-	return w.submission.thread != nil && s.failure == nil && !s.isClosing() && journal.newest.findings == 0 && !w.isJournalUnused &&
+	return w.submission.thread != nil && s.failure == nil && !s.workers.isClosing() && journal.newest.findings == 0 && !w.isJournalUnused &&
 		s.origin == s.manifest.Load().origin && s.bulkEnd <= s.buffer.cut && !w.isCheckpointDue(next) && (w.checkpointDone == nil || !journal.isHalfFull(0)) &&
 		location.end-location.start <= maxDirectSize && location.end <= journal.size && journal.isUnused(location)
 }

@@ -52,9 +52,9 @@ func (c *scrubber) scrubNextFile() error {
 	name := c.remainingNames[index]
 	c.remainingNames = slices.Delete(c.remainingNames, index, index+1)
 	if name == journalNameFormat {
-		return s.scrubJournal()
+		return c.scrubJournal()
 	}
-	switch err := s.scrubFile(current, name); {
+	switch err := c.scrubFile(current, name); {
 	case err == nil || !s.manifest.Load().getNames()[name]: // Compaction has removed the file.
 		return nil
 	case errors.Is(err, fs.ErrNotExist):
@@ -65,7 +65,8 @@ func (c *scrubber) scrubNextFile() error {
 }
 
 // scrubFile verifies the device's copy of a file of current, which the page cache could hide.
-func (s *Store) scrubFile(current *manifest, name string) error {
+func (c *scrubber) scrubFile(current *manifest, name string) error {
+	s := c.store
 	uncached, err := s.directory.openUncached(name)
 	if err != nil {
 		return err
@@ -96,7 +97,7 @@ type throttledFile struct {
 }
 
 func (f *throttledFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	if err := f.store.sleepUntil(f.start.Add(time.Duration(float64(f.readSize) / scrubBytesPerSecond * float64(time.Second)))); err != nil {
+	if err := f.store.workers.sleepUntil(f.start.Add(time.Duration(float64(f.readSize) / scrubBytesPerSecond * float64(time.Second)))); err != nil {
 		return 0, err
 	}
 	// A descriptor keeps the space of a file that pruning has deleted.
@@ -108,7 +109,8 @@ func (f *throttledFile) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 // scrubJournal checks that the journal has all durable records that the active segment lacks.
-func (s *Store) scrubJournal() error {
+func (c *scrubber) scrubJournal() error {
+	s := c.store
 	journal, current := s.writer.journal.journalFile, s.manifest.Load()
 	s.mutex.Lock()
 	version := s.durableVersion
