@@ -248,6 +248,21 @@ func (s *largeStore) measureSalvage(name string, selectName func(*manifest) stri
 	require.Equal(s.b, "the damage is identified", s.GetDamage() != nil, true)
 }
 
+// readHighestRecords makes the reads with which a peer lists its highest rounds for early votes.
+func (s *largeStore) readHighestRecords() {
+	spaces, err := s.ListSpaces(0, math.MaxUint32)
+	require.NoError(s.b, err)
+	for _, summary := range spaces {
+		count := 0
+		require.NoError(s.b, s.VisitRoundsDescending(summary.Space, func(round uint64, _ bool) bool {
+			_, err := s.GetCopy(Key{Space: summary.Space, Round: round})
+			require.NoError(s.b, err)
+			count++
+			return count < 2
+		}))
+	}
+}
+
 func (s *largeStore) measureSteps() {
 	s.measureStep("fill", 1, s.fillStore)
 	s.evictFiles()
@@ -265,6 +280,8 @@ func (s *largeStore) measureSteps() {
 		_, err := s.ListSpaces(0, math.MaxUint32)
 		require.NoError(s.b, err)
 	})
+	s.evictFiles()
+	s.measureStep("the two highest records of every space, cold", 1, s.readHighestRecords)
 	s.evictFiles()
 	s.measureStep("scan of one space, cold", 1, func() {
 		space := s.getKey(s.dayCount/2, 0).Space

@@ -38,4 +38,5 @@ Three mutants count a forgery, omit an authentic unverified record, and stop at 
 ## Cost
 
 Each peer now reads and checks up to two records per epoch, newest epochs first, as paced background work. By the figures in [client-prechecks.md](client-prechecks.md), one check takes 70 to 180 µs, so 182,000 epochs need 25 to 65 s of CPU time; that is an estimate.
+The reads alone took 8.9 s, for 934,000 reads of 780 MB, on the `NinetyDays` store of `BenchmarkLargeStore` with a cold page cache. That was one run on three shared CPUs.
 The first vote does not wait: until its epoch is listed, a key is copied from the peers. Only the tolerance of further failures begins later for old epochs.
