@@ -73,6 +73,9 @@ func (c *Collector) askUnreachedOwners(a *attempt) {
 // askNeededOwners asks the owners that were left out, if no majority is possible without them. Those of a lost site come last.
 func (c *Collector) askNeededOwners(a *attempt) {
 	g := a.group
+	if a.getAwaited() == 0 && a.voted.Count() >= g.Layout.Majority() {
+		c.askRestartedOwners(a)
+	}
 	for _, includesSkipped := range [...]bool{false, true} {
 		if (a.voted | a.getAwaited()).Count() >= g.Layout.Majority() {
 			return
@@ -84,6 +87,19 @@ func (c *Collector) askNeededOwners(a *attempt) {
 			}
 		}
 		c.askOwners(a, slots, true)
+	}
+}
+
+// askRestartedOwners follows votes that disagree. It asks the owners whose redial is deferred. A silent
+// site gets only a probe, because the retry would otherwise wait for the timeout of a.
+func (c *Collector) askRestartedOwners(a *attempt) {
+	g := a.group
+	unasked := (bitset.Only(g.Layout.Replicas) - 1) &^ a.repair.asked
+	g.ProbeSilentSites(unasked, false)
+	for slot := range unasked.All() {
+		if g.IsSkipped(slot) && !g.IsSiteSilent(slot) {
+			c.askOwners(a, bitset.Only(slot), true)
+		}
 	}
 }
 

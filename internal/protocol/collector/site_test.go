@@ -274,3 +274,47 @@ func TestHandshakesWithARestartedSiteAreSpread(t *testing.T) {
 	}
 	require.Equal(t, "the number of dials after MaxRedialSpread", len(h.links), 2*siteGroupCount)
 }
+
+func TestSkippedOwnersAreAskedWhenTheOthersDisagree(t *testing.T) {
+	h, queued := newCutHarness(t)
+	h.runCalls(time.Minute, firstSite|secondSite)
+	for group := range topology.GroupID(siteGroupCount) {
+		for slot := range thirdSite.All() {
+			if link := h.pool.GetGroup(group).GetConnectedLink(slot); link != queued[0].link {
+				h.HandleClose(link, syscall.ECONNRESET)
+			}
+		}
+	}
+	h.endorse(queued[:1], clientwire.LoadNormal) // The site has returned, so its redials are deferred.
+	h.silentPeers = 0
+	h.advanceTime(5 * time.Second)
+	h.callCount = 1
+
+	call := h.startNextCall()
+	liar := h.voteAt(allSites &^ 1)[0]
+	falseVote := h.buildEndorsement(liar)
+	falseVote.Threshold++
+	h.reply(liar, falseVote)
+	for _, to := range h.requests {
+		h.requireNoError(h.HandleConnect(to.link, to.link.Node, 0))
+	}
+	h.voteAt(thirdSite)
+	h.requireReason(call, certificate.ReasonQuorumMet)
+}
+
+func TestDisagreementProbesASilentSiteForTheNextAttempt(t *testing.T) {
+	h, _ := newCutHarness(t)
+	h.runCalls(time.Minute, firstSite|secondSite)
+	runCallWithLiar := func() *testCall {
+		call := h.startNextCall()
+		for liars := h.voteAt(allSites &^ 1); len(liars) > 0; liars = h.voteAt(allSites &^ 1) {
+			falseVote := h.buildEndorsement(liars[0])
+			falseVote.Threshold, falseVote.SilentPeers = 2, thirdSite
+			h.reply(liars[0], falseVote)
+		}
+		return call
+	}
+	h.requireReason(runCallWithLiar(), certificate.ReasonNoMajority)
+	h.echoPings(h.takeThirdSitePings())
+	h.requireReason(runCallWithLiar(), certificate.ReasonQuorumMet)
+}
