@@ -50,4 +50,4 @@ The cost: if the owners that answer are more than 10 ms slower than their best, 
 |---|---|
 | A longer limit on the retransmission timeout, to spread the return | The loss of another site 2 s later would again need handshakes ([lost-packets.md](lost-packets.md)). |
 | Asking only a majority while votes are late | It saves a third of the packets, but with drops most calls then need the other two anyway. |
-| Skipping all owners of a site once one is known to be silent | Most connections would then have nothing to retransmit. The client would need the sites, and a way to learn of the return. |
+| Skipping all owners of a site once one is known to be silent | It was built later: [silent-sites.md](silent-sites.md). |
