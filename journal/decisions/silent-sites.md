@@ -32,7 +32,7 @@ Once its links counted as silent, they also asked the lost site again. `failures
 | Lateness per link | 3,336 | No recovery until the site returns |
 | Lateness per host, and the lost site stays skipped | 57 | p99 is under 100 ms after 9 s |
 
-With the default conflicts, the last version had not recovered either, before its overdue calls stopped probing at once: evidence was stored late, and its proofs added frames. That case was not run again.
+With the default conflicts, the last version had not recovered either, before its overdue calls stopped probing at once: probably evidence was stored late, and its proofs added frames. That case was not run again.
 
 **That a reset is no answer.** After a power loss each old connection is reset at its next request. Two such requests made the site silent again, and each probe then dialed. A unit test found it.
 
