@@ -45,24 +45,39 @@ func TestIdentityFromAfterTheGrowthCountsNoThreeOfFive(t *testing.T) {
 	require.NoError(t, err)
 	ownTLS := &tls.Config{Certificates: []tls.Certificate{keyPair}, RootCAs: configs["issued"].TLS.RootCAs}
 	configs["own TLS configuration"] = client.Config{Endpoints: configs["issued"].Endpoints, Replicas: 6, TLS: ownTLS}
-	openClient := func(config client.Config) *client.Client {
-		verifier, err := client.New(config)
+	configs["only the loaded TLS configuration"] = client.Config{Endpoints: configs["issued"].Endpoints, TLS: configs["issued"].TLS.Clone()}
+	ownPool := configs["issued"]
+	ownPool.TLS = ownPool.TLS.Clone()
+	ownPool.TLS.RootCAs, ownPool.TLS.ClientSessionCache = ownPool.TLS.RootCAs.Clone(), tls.NewLRUClientSessionCache(1)
+	configs["own CA pool and session cache"] = ownPool
+	const derivedName = "WithIdentity"
+	configs[derivedName], err = client.LoadConfig(meshdirectory.GetClientDirectory(mesh.Directory))
+	require.NoError(t, err)
+	openClient := func(name string) *client.Client {
+		verifier, err := client.New(configs[name])
 		require.NoError(t, err)
+		if name == derivedName {
+			earlier := verifier
+			defer earlier.Close()
+			verifier = earlier.WithIdentity(configs["issued"].TLS)
+		}
 		t.Cleanup(func() { _ = verifier.Close() })
 		return verifier
 	}
 
 	mesh.KillNodes(4)
-	for _, config := range configs {
-		requireAcceptance(t, openClient(config), signed) // Four of five are four of six.
+	for name := range configs {
+		requireAcceptance(t, openClient(name), signed) // Four of five are four of six.
 	}
 	mesh.KillNodes(3)
 	mesh.RequireReason(signed, certificate.ReasonQuorumMet) // The earlier identity counts three of five.
-	for name, config := range configs {
+	for name := range configs {
 		isAccepted := make(chan bool, 1)
-		openClient(config).SubmitOnce(signed, time.Now().Add(meshtest.Timeout), func(result *certificate.Result, err error) {
+		openClient(name).SubmitOnce(signed, time.Now().Add(meshtest.Timeout), func(result *certificate.Result, err error) {
 			isAccepted <- err == nil && result.Verdict == certificate.VerdictAccept
 		})
-		require.Equal(t, "acceptance by three owners with the configuration "+name, <-isAccepted, false)
+		if <-isAccepted {
+			t.Errorf("the client with the configuration %q accepted on the votes of three owners, expected a hold", name)
+		}
 	}
 }

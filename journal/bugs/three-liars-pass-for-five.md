@@ -17,6 +17,7 @@ Liars that present those, and answer before any honest owner, look exactly like 
 | **A verifier's address book** | Chosen for forwarding. |
 
 My first plan was to read the certificate in `GetClientCertificate`. A liar can skip that callback by asking for no client certificate, so `client.New` reads it instead.
+At first it missed the certificate if a program passed only the loaded `tls.Config`, replaced its CAs, or called `WithIdentity`. The `tls.Config` now carries it.
 
 **What remains.** A client that starts with a certificate from before the growth tolerates two liars, as it did before, until it reaches an honest owner with a renewed certificate, or three that vote.
 So does a program with its own `GetClientCertificate`, unless it sets `Replicas` to 6. Receipts of five must stay valid, so only `--replicas 6` rejects one that three stolen keys have signed later.

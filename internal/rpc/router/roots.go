@@ -40,15 +40,36 @@ func (r *Roots) reload() *rootSet {
 }
 
 // attachedRoots is a session cache that stores no session. It is the only field of a tls.Config
-// that can carry Roots through Clone.
-type attachedRoots struct{ roots *Roots }
+// that can carry Roots and the client's own certificate through Clone.
+type attachedRoots struct {
+	roots    *Roots
+	loadLeaf func() *x509.Certificate
+}
 
 func (attachedRoots) Get(string) (*tls.ClientSessionState, bool) { return nil, false }
 
 func (attachedRoots) Put(string, *tls.ClientSessionState) {}
 
-// AttachTo makes FindAttachedRoots return r for config and its clones.
-func (r *Roots) AttachTo(config *tls.Config) { config.ClientSessionCache = attachedRoots{r} }
+// AttachTo makes FindAttachedRoots return r, and ListOwnLeaves the result of loadLeaf, for config and its clones.
+func (r *Roots) AttachTo(config *tls.Config, loadLeaf func() *x509.Certificate) {
+	config.ClientSessionCache = attachedRoots{r, loadLeaf}
+}
+
+// ListOwnLeaves returns the attached certificate and those of config.Certificates. It does not use
+// config.GetClientCertificate, whose calls the server controls.
+func ListOwnLeaves(config *tls.Config) (leaves []*x509.Certificate) {
+	if attached, isAttached := config.ClientSessionCache.(attachedRoots); isAttached {
+		leaves = append(leaves, attached.loadLeaf())
+	}
+	for _, keyPair := range config.Certificates {
+		if len(keyPair.Certificate) > 0 {
+			if leaf, err := x509.ParseCertificate(keyPair.Certificate[0]); err == nil {
+				leaves = append(leaves, leaf)
+			}
+		}
+	}
+	return leaves
+}
 
 // FindAttachedRoots returns nil if config has no attached roots, or has other CAs by now.
 func FindAttachedRoots(config *tls.Config) *Roots {
