@@ -83,21 +83,45 @@ func TestCertificatesExpireOnOpenConnectionsUnlessRenewed(t *testing.T) {
 	mesh.RequireReason(signed, certificate.ReasonQuorumMet) // No call within shortValidity then waits for a first commit.
 	mesh.WaitForMarks(signed)
 	for validity := shortValidity; ; validity *= 2 {
-		longestRound, err := runUntilExpiry(t, mesh, signed, validity)
+		stopControl := startControlCalls(t, mesh, signed, 4*validity)
+		err := runUntilExpiry(t, mesh, signed, validity)
+		longestRound := stopControl()
 		if err == nil {
 			return
 		}
 		// A connection is replaced by a call shortly before the expiry. That may be missed if the calls are this far apart.
 		if longestRound < validity/8 || validity == maxValidity {
-			t.Fatalf("with a validity of %v, and at most %v for one call per protocol: %v", validity, longestRound, err)
+			t.Fatalf("with a validity of %v, and at most %v for one control call per protocol: %v", validity, longestRound, err)
 		}
-		t.Logf("the machine is too slow for a validity of %v, because one call per protocol took %v: %v", validity, longestRound, err)
+		t.Logf("the machine is too slow for a validity of %v, because one control call per protocol took %v: %v", validity, longestRound, err)
+	}
+}
+
+// startControlCalls measures the machine with a client whose certificate does not expire meanwhile, so a slow renewal is no excuse.
+// stop returns the longest time for one call per protocol.
+func startControlCalls(t *testing.T, mesh *meshtest.Mesh, signed *certificate.Certificate, validity time.Duration) (stop func() time.Duration) {
+	calls := newExpiringClient(t, mesh, validity).openCalls(t, signed)
+	ctx, cancel := context.WithCancel(t.Context())
+	result, roundStart := make(chan time.Duration, 1), time.Now()
+	go func() {
+		var longestRound time.Duration
+		for pace, isLast := time.Tick(10*time.Millisecond), false; !isLast; <-pace {
+			isLast = ctx.Err() != nil
+			for _, call := range calls {
+				_ = call() // Only its duration matters.
+			}
+			longestRound, roundStart = max(longestRound, time.Since(roundStart)), time.Now()
+		}
+		result <- longestRound
+	}()
+	return func() time.Duration {
+		cancel()
+		return <-result
 	}
 }
 
 // runUntilExpiry returns the error of a call that had a valid certificate, and fails the test if a call succeeds without one.
-func runUntilExpiry(t *testing.T, mesh *meshtest.Mesh, signed *certificate.Certificate, validity time.Duration) (longestRound time.Duration, err error) {
-	roundStart := time.Now()
+func runUntilExpiry(t *testing.T, mesh *meshtest.Mesh, signed *certificate.Certificate, validity time.Duration) (err error) {
 	expiring, renewing := newExpiringClient(t, mesh, validity), newExpiringClient(t, mesh, validity)
 	expiringCalls, renewingCalls := expiring.openCalls(t, signed), renewing.openCalls(t, signed)
 	stream, err := expiring.openService(t, true).VerifyStream(t.Context())
@@ -115,7 +139,6 @@ func runUntilExpiry(t *testing.T, mesh *meshtest.Mesh, signed *certificate.Certi
 				err = errors.Join(err, fmt.Errorf("%s, %v before the expiry: %w", name, time.Until(renewing.notAfter), callErr))
 			}
 		}
-		longestRound, roundStart = max(longestRound, time.Since(roundStart)), time.Now()
 	}
 	runRound(expiringCalls)
 	runRound(renewingCalls)
@@ -125,12 +148,12 @@ func runUntilExpiry(t *testing.T, mesh *meshtest.Mesh, signed *certificate.Certi
 		runRound(renewingCalls)
 	}
 	if runRound(renewingCalls); err != nil {
-		return longestRound, err
+		return err
 	}
 	for name, call := range expiringCalls {
 		if call() == nil {
 			t.Errorf("%s: a call succeeded after its certificate had expired", name)
 		}
 	}
-	return longestRound, nil
+	return nil
 }
