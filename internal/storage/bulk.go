@@ -53,7 +53,7 @@ func (s *Store) ReadRange(from, to Position, visit func(Record)) (next Position,
 		case errors.Is(err, io.EOF):
 			next = max(next+1, source.end)
 		case s.manifest.Load() == current:
-			return from, s.diagnoseReadError(reader, err)
+			return from, s.markers.diagnoseReadError(reader, err)
 		}
 	}
 	return next, nil
@@ -62,15 +62,16 @@ func (s *Store) ReadRange(from, to Position, visit func(Record)) (next Position,
 // seekRecord points the reader at the start of a record of source at or before position, or else at the start of source.
 // It searches backward, so that the reader meets any damage after position instead of skipping it.
 func (r *segmentReader) seekRecord(source segment, position Position) error {
-	for distance := Position(2 * recordSizeEstimate); source.base+distance < position; distance *= 2 {
+	for distance, searchEnd := Position(2*recordSizeEstimate), position+1; source.base+distance < position; distance *= 2 {
 		r.reset(source, position-distance, int(min(2*distance, sequentialReadSize)))
-		for r.skipHole(); r.position <= position; r.skipHole() {
+		for r.skipHole(); r.position < searchEnd; r.skipHole() {
 			if found, isValid, err := r.probeRecord(); isValid || err != nil {
 				r.position = found.position
 				return err
 			}
-			r.position++
+			r.skipToNextTag()
 		}
+		searchEnd = position - distance
 	}
 	r.reset(source, source.base, sequentialReadSize)
 	return nil
@@ -108,7 +109,7 @@ func (w *logWriter) commitWithoutJournal() error {
 	next := w.cutCommit()
 	batch := w.cutBatch(next)
 	s.mutex.Unlock()
-	batch.write = (*Store).writeOverlapped
+	batch.write = (*checkpointer).writeOverlapped
 	w.sealRecords(next, true)
 	clear(w.extents)
 	for _, step := range [...]func() error{
@@ -127,11 +128,11 @@ func (w *logWriter) commitWithoutJournal() error {
 }
 
 // writeOverlapped lets the device write each part of batch while the next is copied to the page cache. No commit runs meanwhile.
-func (s *Store) writeOverlapped(active *segment, batch []extent) error {
+func (c *checkpointer) writeOverlapped(active *segment, batch []extent) error {
 	var writeBacks errgroup.Group
 	for part := range slices.Chunk(batch, overlappedPageCount) {
 		for _, records := range part {
-			if err := s.directory.writeAt(active.file, records.data, int64(records.start-active.base)); err != nil {
+			if err := c.store.directory.writeAt(active.file, records.data, int64(records.start-active.base)); err != nil {
 				return errors.Join(err, writeBacks.Wait())
 			}
 		}
