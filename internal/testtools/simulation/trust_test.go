@@ -490,7 +490,8 @@ func TestFenceOutlastsTheReturnOfTheRightDataDirectory(t *testing.T) {
 		s.runFor(longWait)
 		s.crashAllNodes()
 		latest := b.current.image
-		fences := s.dropPackets(hasType[*wire.Fence], matchSender(b))
+		// If the others became active first, A would not need B.
+		fences := s.dropPackets(hasType[*wire.Fence], matchSender(s.nodes[1:]...))
 		rollBackData([]*node{b}, []image{backup})
 		startNodes(s.selectNodes(0, 2, 3)...)
 		s.nodes[4].replaceData(s.nodes[4].backups[len(s.nodes[4].backups)-2])
