@@ -20,3 +20,6 @@ The library adds about 7 µs to a call that costs its verifier about 300, and ke
 The generated structs cannot be used directly: their tags have the schema's names, and omit zero values. The option `case:ignore` would cover both names of a field, but would also admit `Round`.
 As before, protojson decides every input that the fast path does not take, so the errors are unchanged. That includes any input with `null`, which the two libraries allow at different positions.
 `FuzzParseCommonRequest` and `FuzzAppendVerifyResponse` are unchanged, and compare both directions with protojson.
+
+`go run ./cmd/interfaces --parts protocols` on 32 CPUs without IFMA, in three alternating runs during which the host withheld much CPU time, with the [stream windows](stream-windows.md) changed too.
+The servers' µs per call, before and after: JSON over HTTP/1.1 574, 569, 392 and 951, 400, 345; over HTTP/2 551, 500, 529 and 620, 541, 556. So HTTP/2 may cost 5 to 10% more, and the rest is noise.

@@ -25,3 +25,12 @@ While the client reads, those come first and nothing is added.
 
 The price is about 150 more lines, one header field per call, and one copy of the output. The server now uses the standard library's HTTP/2 alone.
 `TestStreamTakesItsLimitOfRequestsBeforeTheClientReads` is unchanged, and times out without the added credit.
+
+## Measurements
+
+`go run ./cmd/interfaces --parts protocols` on 32 CPUs without AVX-512 IFMA, in three alternating runs. The host withheld much CPU time, most in the first pair. Other changes lie between the two commits.
+
+| The servers' CPU µs per certificate | With the scheduler | Without |
+|---|---|---|
+| gRPC stream | 333, 252, 241 | 265, 253, 237 |
+| gRPC unary | 481, 471, 508 | 491, 479, 470 |
