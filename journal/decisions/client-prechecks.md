@@ -33,6 +33,12 @@ There are two cases for the vote that it sends without a check:
 
 The valid statements in a forged record are lost with it. They never were evidence that anyone else could count on: the liar could have kept them to itself.
 
+A prechecked request also needs no check if a verified record already has the bytes of each of its signatures, as after a call over gRPC or with a receipt. At first such a re-check returned to the queue like any
+other that meets a verified record. Without IFMA it took 549 µs against 214 for a new certificate, and 2,053 against 411 with 32 signatures, which was the largest gap between the kinds of request.
+With IFMA, on three shared CPUs and in three alternating pairs of `go run ./cmd/interfaces --parts requests --rows '^(New|Re-check)'`, the verifiers' 156, 161 and 165 µs fell to 32, 47 and 50.
+With 32 signatures, 485, 530 and 538 fell to 64, 112 and 143. Without the row `New` nothing changed: owners still check every request in an epoch that has had no new certificate in the current minute,
+because they choose the treatment before they read the record.
+
 ## Readers
 
 An unverified record begins with two zero bytes, so `record.Record` fails to decode it. A reader that does not know the new meaning therefore stops with an error instead of believing it.

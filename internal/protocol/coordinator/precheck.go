@@ -30,6 +30,15 @@ func (c *Coordinator) mayStoreUnverified(o *operation, stored *record.Stored) bo
 	return facts.GetPending()&o.present == 0 && verdict.Evaluate(&facts).Verdict == certificate.VerdictAccept
 }
 
+// isVerifiedBy reports whether stored is a verified record with the same bytes as every signature
+// of the certificate. A check of o would then find what the skipped one has assumed.
+func (o *operation) isVerifiedBy(stored *record.Stored) bool {
+	return !stored.IsUnverified && o.statements.Members.Count() == len(o.Certificate.Signatures) &&
+		slices.ContainsFunc(stored.Record.Sets, func(set record.StatementSet) bool {
+			return o.statements.FindEqualStatements(&set) == o.statements.Members
+		})
+}
+
 // requeueOperation returns o to the queue, for a check of all signatures that matter.
 func (c *Coordinator) requeueOperation(o *operation) {
 	c.removeDispatched(o)

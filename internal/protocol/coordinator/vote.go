@@ -175,7 +175,7 @@ func (c *Coordinator) mergeOwnRecord(o *operation, stored *record.Stored) *wire.
 		}
 		return c.replica.MergeUnverified(o.epoch, c.buildOwnMerge(o), stored)
 	}
-	if o.treatment == precheck.Skip {
+	if o.treatment == precheck.Skip && !o.isVerifiedBy(stored) {
 		c.requeueOperation(o)
 		o.rememberUnverified(stored)
 		return nil

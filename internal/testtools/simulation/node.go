@@ -28,9 +28,11 @@ type disk struct {
 
 // node is one identity. It has two disks while it is duplicated.
 type node struct {
-	mesh  *mesh
-	id    topology.NodeID
-	group topology.GroupID
+	// signatureCheckCount covers the batches of all of the node's processes.
+	signatureCheckCount int
+	mesh                *mesh
+	id                  topology.NodeID
+	group               topology.GroupID
 	// placement is that of the node's current machine.
 	placement
 	disks []*disk

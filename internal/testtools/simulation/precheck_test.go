@@ -105,6 +105,43 @@ func TestOwnersCheckFewPrecheckedCertificatesAndCopyNone(t *testing.T) {
 	})
 }
 
+func TestRecheckOfAVerifiedRecordNeedsNoSignatureCheck(t *testing.T) {
+	runScenario(t, 6, 1, func(s *scenario) {
+		const recheckCount = 20
+		countChecks := func() (count int) {
+			for _, n := range s.nodes {
+				count += n.signatureCheckCount
+			}
+			return count
+		}
+		s.requireReason(s.addService(serviceConfig{}).submit(certificateX), certificate.ReasonQuorumMet)
+		s.dateEpoch()
+		client, intervals, initialCount := s.addPrecheckingService(), s.listIntervals(), countChecks()
+		for range recheckCount {
+			s.requireReason(client.submit(certificateX), certificate.ReasonQuorumMet)
+		}
+		s.runFor(shortWait)
+		if count, limit := countChecks()-initialCount, recheckCount*6*7/4; count > limit && slices.Equal(intervals, s.listIntervals()) {
+			reportViolation("progress", "the owners checked %d signatures, expected only samples, and at most %d", count, limit)
+		}
+	})
+}
+
+func TestVerifiedRecordVouchesOnlyForItsOwnStatements(t *testing.T) {
+	runScenario(t, 6, 1, func(s *scenario) {
+		s.requireReason(s.addService(serviceConfig{}).submit(certificateX), certificate.ReasonQuorumMet)
+		s.dateEpoch()
+		extended := certificateX
+		extended.forged = selectSigners(8, 11)
+		s.submitPrecheckedAt(extended, s.nodes...)
+		for _, n := range s.nodes {
+			if count := s.loadStored(n, certificateX.key).Record.Sets[0].Members.Count(); count != 7 {
+				reportViolation("P9", "%s has %d statements, expected the 7 valid ones", n.id, count)
+			}
+		}
+	})
+}
+
 // listIntervals returns the precheck.DatingInterval that each node's clock is in.
 func (s *scenario) listIntervals() (intervals []int64) {
 	for _, n := range s.nodes {

@@ -89,7 +89,7 @@ func startProcess(n *node, d *disk) *process {
 			ID: n.id, Genesis: m.genesis, Store: p.store, Environment: p, Machine: p, Archive: p,
 			Random: rand.New(rand.NewPCG(m.random.Uint64(), 0)), Logger: p.buildLogger(),
 		},
-		Coordinator:       coordinator.Config{Signatures: cachingVerifier{}, Signer: hashSigner{n.id}, WorkerCount: 2},
+		Coordinator:       coordinator.Config{Signatures: cachingVerifier{&n.signatureCheckCount}, Signer: hashSigner{n.id}, WorkerCount: 2},
 		AddressBook:       d.addressBook,
 		Key:               d.getKey(n.id),
 		InheritedProofs:   d.inheritedProofs,

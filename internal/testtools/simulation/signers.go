@@ -121,9 +121,10 @@ func (s submission) buildCertificate() certificate.Certificate {
 }
 
 // cachingVerifier implements signature.BatchVerifier.
-type cachingVerifier struct{}
+type cachingVerifier struct{ checkCount *int }
 
-func (cachingVerifier) VerifyBatch(checks []signature.Check) {
+func (v cachingVerifier) VerifyBatch(checks []signature.Check) {
+	*v.checkCount += len(checks)
 	for index := range checks {
 		check := &checks[index]
 		check.Valid = verificationCache.getValue(string(check.PublicKey[:])+string(check.Signature[:])+string(check.Message),

@@ -18,10 +18,16 @@ func init() {
 			{"protocol/coordinator/precheck.go", " || o.IncludeReceipt", ""},
 		}},
 		mutant{"precheck: a skipped check of a refused certificate", []edit{
-			{"protocol/coordinator/vote.go", "if o.treatment == precheck.Skip {\n\t\tc.requeueOperation(o)", "if o.treatment == precheck.Skip && !stored.IsEmpty() {\n\t\tc.requeueOperation(o)"},
+			{"protocol/coordinator/vote.go", "!o.isVerifiedBy(stored) {", "!o.isVerifiedBy(stored) && !stored.IsEmpty() {"},
 		}},
 		mutant{"precheck: unchecked statements in a verified record", []edit{
-			{"protocol/coordinator/vote.go", "if o.treatment == precheck.Skip {\n\t\tc.requeueOperation(o)", "if false {\n\t\tc.requeueOperation(o)"},
+			{"protocol/coordinator/vote.go", "!o.isVerifiedBy(stored) {", "false {"},
+		}},
+		mutant{"precheck: a verified record that vouches for further statements", []edit{
+			{"protocol/coordinator/precheck.go", "(&set) == o.statements.Members", "(&set) != 0"},
+		}},
+		mutant{"precheck: an unverified record that vouches for its statements", []edit{
+			{"protocol/coordinator/precheck.go", "return !stored.IsUnverified && ", "return "},
 		}},
 		mutant{"precheck: a vote on an unauthenticated record", []edit{
 			{"protocol/coordinator/vote.go", "c.auditor.Authenticate(o.key, stored, o.statements, o.authenticSet)", "&stored.Record"},
