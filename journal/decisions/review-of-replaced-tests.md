@@ -68,3 +68,28 @@ Three cases have a better solution than today's:
 | A removal time is the administrator's clock, and a vote's time is its node's. If they differ by over a minute, earlier real receipts become invalid, and no later command corrects the file. | Record the later of that clock and the removed node's, if it answers. | The early removal in `TestReplacedMachinesThatKeepRunningSignNoValidReceipt` |
 | A whole virtual machine of a group of five returns to a snapshot with no signal, and its journal stays. | A read of the journal from the device before each answer would reveal it. That is a cost, not an impossibility. | `TestLimitOneSilentOwnerOfFiveGivesASecondDigest` keeps the journal. |
 | All owners of a group other than 0 have the same abandoned tail, and append it. | They could wait for group 0's log. | Reading only |
+
+## Second review: the changes after c936f9a7
+
+Another model that wrote none of these changes compared every Go test function with its form at c936f9a7, after it had removed the receivers that the splits renamed.
+It also read the changes to the mutants, the simulator and `test/audit`. The same comparison of the product's functions found no lost or shared state in the splits.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestCertificatesExpireOnOpenConnectionsUnlessRenewed` | After a failure in a slow round of calls, it repeated with twice the validity. | **Weaker.** A renewal that made a call time out was itself a slow round, and got three more tries. Now only a slow control client excuses a failure. |
+| Audit check `evidenceList` | A signer's proof may change across a restore of the whole mesh whose backup precedes the quarantine. | Looser, and right: the API allows that after `restarted`. The signer must still have a stored proof, and a new mutation covers every other change. |
+| Audit check `input` | A malformed request may get the error of a refused connection. | Looser, and right: the request is never read. A new mutation covers any other `unavailable`. |
+| `TestOwnersCheckFewPrecheckedCertificatesAndCopyNone` | It reads the clocks before it dates the epoch. | Same limits. Its excuse now covers exactly the time in which a new minute causes a check. |
+| `TestForgeriesOnNewRoundsStopBeingStored` | The restart's clock is never the later one. | As strict for what it states. A later clock rightly ends a forger's day. |
+| `TestFenceOutlastsTheReturnOfTheRightDataDirectory` | Only one owner's fences arrive. | Stricter: every seed now has the fence that it checks. |
+| `TestRoundBoundsHaveEveryKey`, `TestRoundBoundsListEnormousRoundsAsOutliers` | They became tests of the store's rounds and of the replica's bounds. | Stricter: exact rounds, also during a flush and in an unconverted store. Two adjacent enormous rounds are no outliers any more, by design. |
+| `TestPeerIsSilentOnlyAfterAVote` | Deleted with its detector. | `TestVotesNameExactlyThePeersThatAreLost` has both of its cases, on real votes. |
+| `TestHeldForgeriesPauseOnlyTheirIdentity`, `TestFullWindowSendsTheNewestCallNext`, `TestEarlyPingsPauseUntilAFirstVoteIsOnTime`, `TestSlowOwnersGetNoMorePings` | They follow intended changes. | As strict: each keeps exact expectations, on both sides of the new rule. |
+| `TestEachCallOfABurstStartsOnceWithItsOwnResult`, `TestMarksAreJoinedInMemoryAndAcrossFiles`, the tests that run the manual's commands, and those that name a split type | Setup only | As strict |
+| The simulator's liars | A forged vote states the initial group size. | Stricter: clients had discarded the old forgery in a grown group. |
+| Mutants of moved code | Rewritten | Each makes the same change as before. The one of the deleted limit on rounds gave way to three. |
+
+| Bug that reading found | Test, which failed before its fix |
+|---|---|
+| Three liars of six still deceived a client with a certificate from after the growth, if its program built its own `Config`, replaced the CA pool or used `WithIdentity`. | `TestIdentityFromAfterTheGrowthCountsNoThreeOfFive` |
+| After a site's return, one false vote held each call for up to 40 s, because the client failed the attempt without asking the owners whose redials it had deferred. | `TestSkippedOwnersAreAskedWhenTheOthersDisagree` |
