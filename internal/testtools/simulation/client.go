@@ -152,15 +152,17 @@ func (m *mesh) drawProcess(group topology.GroupID) *process {
 }
 
 // applyUpdate returns once update is stored. All registry owners must run. Like the command, it asks again if the
-// owner was recovering, or has since noticed a long pause or that it was resumed. Any other error is final.
+// owner was recovering, or has since noticed a long pause, a signal or that it was resumed. Any other error is final.
 func (m *mesh) applyUpdate(update *registry.Update) {
 	var result *error
 	var hasRecovered func() bool
 	m.runUntil(func() error {
 		if result == nil || errors.Is(*result, host.ErrResumed) || errors.Is(*result, host.ErrUnavailable) && hasRecovered() {
 			p := m.drawProcess(topology.RegistryGroup)
-			wasActive, incarnation := p.verifier.Active, p.verifier.Recovery.GetIncarnation()
-			hasRecovered = func() bool { return !wasActive || p.isPauseLong && p.verifier.Recovery.GetIncarnation() != incarnation }
+			wasActive, incarnation, marker := p.verifier.Active, p.verifier.Recovery.GetIncarnation(), p.noticedDisruptionMarker
+			hasRecovered = func() bool {
+				return !wasActive || p.noticedDisruptionMarker != marker && p.verifier.Recovery.GetIncarnation() != incarnation
+			}
 			result = p.proposeUpdate(update)
 		}
 		return *result

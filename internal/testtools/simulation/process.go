@@ -38,6 +38,8 @@ type process struct {
 	forwarder *service
 	// clockBase is the process's time at simulated time zero.
 	clockBase time.Time
+	// noticedDisruptionMarker is the machine's at the last event.
+	noticedDisruptionMarker uint64
 	// tickTime is the time of the scheduled tick, or 0.
 	tickTime time.Duration
 
@@ -128,6 +130,7 @@ func (p *process) runEvent(handle func()) {
 	m, v := p.mesh, p.verifier
 	p.stepCount = 0
 	v.StartBatch(p.getTime())
+	p.noticedDisruptionMarker = p.disk.machine.disruptionMarker
 	handle()
 	m.observeStatus(p)
 	v.Flush()
