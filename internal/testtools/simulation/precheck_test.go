@@ -115,8 +115,9 @@ func TestRecheckOfAVerifiedRecordNeedsNoSignatureCheck(t *testing.T) {
 			return count
 		}
 		s.requireReason(s.addService(serviceConfig{}).submit(certificateX), certificate.ReasonQuorumMet)
+		intervals := s.listIntervals()
 		s.dateEpoch()
-		client, intervals, initialCount := s.addPrecheckingService(), s.listIntervals(), countChecks()
+		client, initialCount := s.addPrecheckingService(), countChecks()
 		for range recheckCount {
 			s.requireReason(client.submit(certificateX), certificate.ReasonQuorumMet)
 		}
