@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
@@ -24,13 +25,15 @@ func (f *fixture) requireRecords(committee string, firstRound, lastRound uint64,
 	f.t.Helper()
 	verifier, endpoints := f.OpenClient()
 	// The tests kill other nodes, but never the last.
-	service, ctx := verifier.Service(endpoints[len(endpoints)-1]), meshtest.NewContext(f.t)
+	service := verifier.Service(endpoints[len(endpoints)-1])
 	var reads errgroup.Group
 	const concurrentReadCount = 32
 	var repetitionCount atomic.Int32
 	reads.SetLimit(concurrentReadCount)
 	for round := firstRound; round <= lastRound; round++ {
 		reads.Go(func() error {
+			ctx, cancel := context.WithTimeout(f.t.Context(), meshtest.Timeout)
+			defer cancel()
 			request := &qcmeshv1.GetRecordRequest{Committee: committee, Epoch: 1, Round: round}
 			record, err := service.GetRecord(ctx, request)
 			// The first read of a mark writes, so a stalled disk can exceed its timeout. One stall may fail the open reads once.
