@@ -89,6 +89,17 @@ reasoning: it stops its valid payments too. One rate for all identities means th
 
 **The goal of twice the healthy p99 is missed**, mostly in the first second: each of the 200 clients sends forgeries until its first hold returns.
 
+**The budget's burst was much of that.** No hold was sent before each owner had refused 200 forgeries, and a queue had formed by then. Two alternating runs on four shared CPUs
+of a Zen 5 with IFMA, at a healthy p99 of 4 to 11 ms:
+
+| p99 in ms; times healthy | A burst of 200 | **A burst of 32** |
+|---|---|---|
+| By direct votes | 28, 32; 3.3, 3.6 | 9, 16; 1.1, 2.3 |
+| Through every verifier | 69, 67; 7.8, 19 | 50, 23; 4.7, 3.2 |
+
+A forwarder still needs a hold for each identity, so 200 clients at twelve verifiers send over 1,000 forgeries first. Holding the forgeries of all identities after one hold was not
+built: a rare forgery of another identity would then get no verdict during a spray. A request that declares itself a forgery, so that owners can hold it unchecked, was not built either.
+
 A retry now has its own turn at a sprayed key, so a Go client or a gateway gets a verdict there while it sprays. In one noisy run with forgeries at one key that took 68 and 104 ms,
 where it had taken 3.5 s or a timeout. A gRPC or JSON caller at a verifier cannot mark a retry.
 

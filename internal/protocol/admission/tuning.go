@@ -60,7 +60,8 @@ const (
 // Forgeries (forgery.go).
 const (
 	// forgeryRate and forgeryBurst are the forgeries that an owner refuses while several identities are active.
-	forgeryRate, forgeryBurst = 200, 200
+	// No client stops before the burst is used up, so it bounds the queue at the start of a spray.
+	forgeryRate, forgeryBurst = 200, 32
 	// costHeldForgery lets an identity that ignores the holds send 250 forgeries a second for each thread.
 	costHeldForgery = 2 * time.Millisecond
 	// ForgeryBackoff is the mean time for which a client holds its forgeries after an owner has held one.
