@@ -57,8 +57,12 @@ func StartGateway(t testing.TB, clientDirectory, listenAddress string, flags ...
 	log, err := command.StderrPipe()
 	RequireNoError(t, err)
 	RequireNoError(t, command.Start())
-	t.Cleanup(func() { _ = command.Wait() })
 	gateway, lines := &Gateway{Cmd: command}, bufio.NewScanner(log)
+	t.Cleanup(func() {
+		if err := command.Wait(); t.Failed() {
+			t.Logf("the gateway ended with %v; its log:\n%s", err, strings.Join(gateway.ListLogLines(""), "\n"))
+		}
+	})
 	for lines.Scan() {
 		var entry struct{ Msg, Network, Address string }
 		_ = json.Unmarshal(lines.Bytes(), &entry) // An error message is not JSON.
