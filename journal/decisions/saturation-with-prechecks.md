@@ -39,3 +39,34 @@ Without declines every record is at six owners at once, and a call has two spare
 | A link with 32 open requests defers its frames | An eighth of the open requests, and 2 ms. The variant above counted all open calls of the client, which would delay a gateway with many groups for no gain. |
 | Once they use half of the threads, prechecks wait for a batch | Two calls per running worker. Waiting from the third worker on saved 55 µs at 22,000/s, but p99 was 12.7, 8.9 and 9.6 ms instead of 10.1, 7.0 and 6.9. |
 | The prechecks' queue is eight times as long | 512 calls per thread; not measured alone |
+
+Three alternating runs of those changes, with the earlier rule for batches, on the same kind of machine:
+
+| Offered | Before: thousands of verdicts a second; p99 ms | After |
+|--:|---|---|
+| 54,000 | 49, 53, 54; 2,000, 71, 59 | 52, 53, 53; 193, 118, 90 |
+| 60,000 | 47, 53, 50; the timeout | 54, 54, 54; 1,763, 2,000, 1,201 |
+
+So they keep the rate under overload and disturbance, and save a tenth of the CPU time, but **the limit stayed at 54,000**. Just below it, p99 is higher without declines.
+
+## The event loop
+
+A group of one owner on three CPUs of its own showed the limit: its loop was 90% busy, mostly with cache misses. Two changes shorten it.
+The last column is the time to dispatch 420,000 checked requests on the loop, in two alternating runs on a Zen 5 with IFMA.
+
+| Change | Why | Seconds |
+|---|---|---|
+| None | | 1.80, 1.87 |
+| Prefetch the members, their IDs, the key's index slot, and the next vote to send | Each vote lists nine IDs, which lie anywhere in the heap. | 1.65, 1.70 |
+| Also let the worker authenticate the record of a re-check | A re-check with other signers left about two stored signatures to the loop, in a batch of their own. | 1.57, 1.33 |
+
+The worker gets a copy of the unverified set with the request's second check. The loop treats that copy like the request's own verified statements: it skips only signatures with the same digest
+and bytes. So a record that has changed meanwhile, or a forged one, is checked on the loop as before.
+
+Both together, in three alternating runs without IFMA. The host withheld 0.2 to 2% of the CPU time.
+
+| Offered | Before: p99 ms; requests without a verdict | After |
+|--:|---|---|
+| 22,000 | 7.3, 6.5, 6.9; none | 7.9, 6.5, 6.3; none |
+| 56,000 | 296, 195, 196; none | 48, 54, 36; none |
+| 62,000 | 2,000, 2,000, 1,077; 960 to 2,989 | 233, 230, 98; none |
