@@ -47,13 +47,13 @@ func newNodeCommand(global *globalOptions) *cobra.Command {
 // shareHostCPUs sets the node's thread count. GOMAXPROCS in the environment overrides its share of the host.
 func shareHostCPUs(nodeConfig *config.Node) {
 	if os.Getenv("GOMAXPROCS") != "" {
-		nodeConfig.SetThreadCount(runtime.GOMAXPROCS(0))
+		nodeConfig.SetThreadCount(runtime.GOMAXPROCS(0), runtime.NumCPU())
 		return
 	}
 	// Without /proc the host's size is unknown, and the node keeps all CPUs that it is allowed.
 	if proc, err := procfs.NewDefaultFS(); err == nil {
 		if stat, err := proc.Stat(); err == nil {
-			nodeConfig.SetThreadCount(nodeConfig.ChooseThreadCount(runtime.GOMAXPROCS(0), len(stat.CPU)))
+			nodeConfig.SetThreadCount(nodeConfig.ChooseThreadCount(runtime.GOMAXPROCS(0), len(stat.CPU)), runtime.NumCPU())
 		}
 	}
 }

@@ -29,13 +29,14 @@ func TestOnlyNodesWithoutALimitOfTheirOwnDivideTheHost(t *testing.T) {
 	}
 }
 
-func TestOnlyANodeWithOneThreadGetsProcessorsForBackgroundWork(t *testing.T) {
+func TestOnlyANodeWithOneThreadAndAWholeCPUGetsProcessorsForBackgroundWork(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
-	for threadCount, expected := range map[int]int{1: 3, 2: 2, 10: 10} {
+	for _, test := range []struct{ threadCount, cpuCount, expected int }{{1, 3, 3}, {1, 2, 3}, {1, 1, 1}, {2, 2, 2}, {10, 16, 10}} {
 		var node Node
-		node.SetThreadCount(threadCount)
-		if actual := runtime.GOMAXPROCS(0); actual != expected || node.GetThreadCount() != threadCount {
-			t.Errorf("after SetThreadCount(%d), GOMAXPROCS is %d and the thread count %d, expected %d and %[1]d", threadCount, actual, node.GetThreadCount(), expected)
+		node.AddressBook.Nodes = []topology.Address{{API: "a:7000"}, {API: "a:7003"}, {API: "b:7000"}}
+		node.SetThreadCount(test.threadCount, test.cpuCount)
+		if actual := runtime.GOMAXPROCS(0); actual != test.expected || node.GetThreadCount() != test.threadCount {
+			t.Errorf("%+v: GOMAXPROCS is %d and the thread count %d", test, actual, node.GetThreadCount())
 		}
 	}
 }

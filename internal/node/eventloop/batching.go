@@ -32,7 +32,8 @@ func (b *batcher) chooseInterval(now time.Time) time.Duration {
 // getBusyHostInterval returns the minimum time between any two reads, or 0.
 func (b *batcher) getBusyHostInterval() time.Duration {
 	share := (b.hostUtilization - minBusyHostUtilization) / (maxBusyHostUtilization - minBusyHostUtilization)
-	return time.Duration(min(max(share, 0), 1) * maxBusyHostFactor * float64(b.interval))
+	share = min(max(share, 0), 1)
+	return min(time.Duration(share*share*maxBusyHostFactor*float64(b.interval)), maxBusyHostInterval)
 }
 
 // chooseReadInterval is 0 unless the loop has nothing to do but wait.

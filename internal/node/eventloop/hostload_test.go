@@ -48,15 +48,15 @@ func TestReadIntervalAppliesBetweenCommitsOnlyOnABusyHost(t *testing.T) {
 				return
 			}
 			var intervals []time.Duration
-			for _, utilization := range []float64{0, minBusyHostUtilization, (minBusyHostUtilization + maxBusyHostUtilization) / 2, 1} {
-				loop.store.batcher = batcher{sampleStart: v.Now, interval: 2 * time.Millisecond, hostUtilization: utilization}
+			for _, utilization := range []float64{0, minBusyHostUtilization, (minBusyHostUtilization + maxBusyHostUtilization) / 2, 0.7, 1} {
+				loop.store.batcher = batcher{sampleStart: v.Now, interval: maxReadInterval, hostUtilization: utilization}
 				intervals = append(intervals, loop.chooseReadInterval().Round(time.Microsecond))
 			}
 			done(intervals, nil)
 		})
 		meshtest.RequireNoError(t, err)
 		if isIdle = intervals != nil; isIdle {
-			require.Equal(t, "the intervals", intervals, []time.Duration{0, 0, 2 * time.Millisecond, 4 * time.Millisecond})
+			require.Equal(t, "the intervals", intervals, []time.Duration{0, 0, maxReadInterval, maxReadInterval * 9 / 4, maxBusyHostInterval})
 		}
 	}
 	for hasSample := false; !hasSample; {

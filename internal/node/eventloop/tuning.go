@@ -24,10 +24,12 @@ const (
 	maxReadInterval = 3 * time.Millisecond
 	// minBatchedPutRate is the number of records per second below which the interval's timer costs more than it saves.
 	minBatchedPutRate = 1000
-	// The interval of a busy host rises from 0 to maxBusyHostFactor times the above, while the utilization of its CPUs
-	// rises from minBusyHostUtilization to maxBusyHostUtilization. See journal/decisions/shared-hosts.md.
+	// The interval of a busy host rises quadratically from 0 to maxBusyHostFactor times the above, but at most
+	// maxBusyHostInterval, while the utilization of its CPUs rises from minBusyHostUtilization to maxBusyHostUtilization.
+	// See journal/decisions/shared-hosts.md.
 	minBusyHostUtilization, maxBusyHostUtilization = 0.4, 0.8
-	maxBusyHostFactor                              = 2
+	maxBusyHostFactor                              = 4
+	maxBusyHostInterval                            = 8 * time.Millisecond
 	hostSampleInterval                             = 500 * time.Millisecond
 )
 
