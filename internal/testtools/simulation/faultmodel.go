@@ -45,7 +45,7 @@ func (m *mesh) hasStarted() bool {
 
 // canBecomeStale reports whether the bound lets n lose writes, in a way that it notices.
 func (m *mesh) canBecomeStale(n *node) bool {
-	if b := &m.bound; slices.Contains(b.unbounded, n) && !slices.ContainsFunc(b.unbounded, (*node).hasCopy) {
+	if b := &m.bound; slices.Contains(b.unbounded, n) && !slices.ContainsFunc(m.getOwners(n.group), (*node).hasCopy) {
 		b.isExceeded = b.isExceeded || !m.canBeDuplicated(n)
 		return true
 	}
