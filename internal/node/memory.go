@@ -60,19 +60,22 @@ func releaseMemoryAfterBursts(ctx context.Context, countExternalBytes func() int
 }
 
 // A heap of minLargeHeapBytes, as thousands of connections cause, gets largeHeapGCPercent
-// while that leaves minCollectionIntervalCount between two collections.
+// while that leaves minCollectionIntervalCount between two collections, and otherwise burstGCPercent.
 const (
-	defaultGCPercent, largeHeapGCPercent = 100, 40
-	minLargeHeapBytes                    = 64 << 20
-	minCollectionIntervalCount           = 3
+	defaultGCPercent, burstGCPercent, largeHeapGCPercent = 100, 60, 40
+	minLargeHeapBytes                                    = 64 << 20
+	minCollectionIntervalCount                           = 3
 )
 
 // chooseGCPercent returns the percentage for a heap that has allocated allocatedBytes in the last interval.
 func chooseGCPercent(liveBytes, allocatedBytes uint64) int {
-	if liveBytes >= minLargeHeapBytes && allocatedBytes*minCollectionIntervalCount <= liveBytes*largeHeapGCPercent/100 {
-		return largeHeapGCPercent
+	switch {
+	case liveBytes < minLargeHeapBytes:
+		return defaultGCPercent
+	case allocatedBytes*minCollectionIntervalCount > liveBytes*largeHeapGCPercent/100:
+		return burstGCPercent
 	}
-	return defaultGCPercent
+	return largeHeapGCPercent
 }
 
 // softMemoryLimitBytes leaves the executable room in a verifier's documented 512 MiB.
