@@ -90,3 +90,15 @@ Unlike dialing a majority first, this needs no guess of which owners are up, and
 
 The three changes were not measured apart, and coordinated clients were not measured again.
 One run of cade5d7 with 20,000 signers also took 3 s, with 1,402, 723 and 17 ms. A node had 171 MiB before the crash, and up to 267.
+
+## Garbage during the handshakes
+
+A large heap is collected at 40% of growth, but a burst of allocations raised that to 100% to save CPU time, so the peak was mostly garbage. A burst now gets 60%.
+`restart --nodes 1 --node-cpus 2 -- --signers 20000 --committees 2000` on six shared CPUs with IFMA and the store in memory, alternating three times:
+
+| Percentage in a burst | Peak RSS, MiB | CPU seconds in the 9 s after the restart | Seconds above 250 ms |
+|---|---|---|---|
+| 100 | 238, 242, 239 | 7.6, 7.6, 7.8 | 2, 2, 3 |
+| 60 (chosen) | 218, 212, 195 | 7.8, 8.4, 8.0 | 2, 3, 2 |
+
+The group of six, which had 267 MiB, was not measured again.
