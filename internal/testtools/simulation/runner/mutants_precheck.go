@@ -18,13 +18,22 @@ func init() {
 			{"protocol/coordinator/precheck.go", " || o.IncludeReceipt", ""},
 		}},
 		mutant{"precheck: a skipped check of a refused certificate", []edit{
-			{"protocol/coordinator/vote.go", "if o.treatment == precheck.Skip {\n\t\tc.requeueOperation(o)", "if o.treatment == precheck.Skip && !stored.IsEmpty() {\n\t\tc.requeueOperation(o)"},
+			{"protocol/coordinator/vote.go", "!o.isVerifiedBy(stored) {", "!o.isVerifiedBy(stored) && !stored.IsEmpty() {"},
 		}},
 		mutant{"precheck: unchecked statements in a verified record", []edit{
-			{"protocol/coordinator/vote.go", "if o.treatment == precheck.Skip {\n\t\tc.requeueOperation(o)", "if false {\n\t\tc.requeueOperation(o)"},
+			{"protocol/coordinator/vote.go", "!o.isVerifiedBy(stored) {", "false {"},
+		}},
+		mutant{"precheck: a verified record that vouches for further statements", []edit{
+			{"protocol/coordinator/precheck.go", "(&set) == o.statements.Members", "(&set) != 0"},
+		}},
+		mutant{"precheck: an unverified record that vouches for its statements", []edit{
+			{"protocol/coordinator/precheck.go", "return !stored.IsUnverified && ", "return "},
 		}},
 		mutant{"precheck: a vote on an unauthenticated record", []edit{
-			{"protocol/coordinator/vote.go", "c.auditor.Authenticate(o.key, stored, o.statements)", "&stored.Record"},
+			{"protocol/coordinator/vote.go", "c.auditor.Authenticate(o.key, stored, o.statements, o.authenticSet)", "&stored.Record"},
+		}},
+		mutant{"precheck: a forged record that a worker takes as authentic", []edit{
+			{"protocol/coordinator/precheck.go", "if claims[index].IsAuthentic {", "if index >= 0 {"},
 		}},
 		mutant{"precheck: a merge into an unauthenticated record", []edit{
 			{"protocol/replica/merge.go", "r.auditor.Authenticate(m.Key, stored, m.Statements)", "&stored.Record"},
