@@ -33,6 +33,8 @@ type owner struct {
 	dialedAt     time.Time
 	failureCount int
 	lastError    error
+	// hasTimedOut means that the last link has closed for lack of an answer, so a dial needs admitRedial.
+	hasTimedOut bool
 	// site is nil if the owner has none. deferredUntil is set by spreadRedials.
 	site          *site
 	deferredUntil time.Time
@@ -75,7 +77,7 @@ func (g *Group) CloseIfFailed(slot int, isCongested bool) {
 }
 
 // OpenVoteLink returns the link to the owner at slot, and opens one if there is none. It returns
-// nil if the owner lags by MaxLag requests or, unless isNeeded is set, has failed recently, is silent or IsSkipped.
+// nil if admitRedial refuses the dial, if the owner lags by MaxLag requests or, unless isNeeded is set, has failed recently, is silent or IsSkipped.
 // All requests on a silent link would reach the owner together, at the end of its pause or partition.
 func (g *Group) OpenVoteLink(slot int, isNeeded bool) *Link {
 	if !isNeeded && g.IsSkipped(slot) {
@@ -117,8 +119,15 @@ func (g *Group) openOwnerLink(slot int, link **Link, protocol string, isNeeded b
 			return seed
 		}
 	}
+	isRedial := o.hasTimedOut && !hasMoved
+	if isRedial {
+		if !g.pool.admitRedial(isNeeded) {
+			return nil
+		}
+		g.pool.budget.redialCount++
+	}
 	*link, o.dialedAt = g.pool.newLink(address), g.pool.clock.Now()
-	(*link).Node, (*link).owner = id, o
+	(*link).Node, (*link).owner, (*link).isRedial = id, o, isRedial
 	(*link).IsSpare = protocol == clientwire.VoteProtocol && g.isSpare(slot)
 	g.pool.environment.Open(*link)
 	return *link

@@ -39,6 +39,8 @@ type Link struct {
 	keyGeneration topology.KeyGeneration
 	isConnected   bool
 	isClosed      bool
+	// isRedial is set during a dial that follows a timeout.
+	isRedial bool
 	// openCount counts the unanswered requests, also those of attempts that have ended.
 	openCount int
 	// activeAt is the time of the last reply, or of the request that ended an idle period.
@@ -95,6 +97,7 @@ func (p *Pool) HandleConnect(link *Link, node topology.NodeID, generation topolo
 	link.Node, link.keyGeneration, link.isConnected = node, generation, true
 	link.connectedAt = p.clock.Now()
 	link.pings.roundTrip = p.clock.Now().Sub(link.openedAt) / 2 // one each for TCP and TLS
+	p.endDial(link)
 	p.RecordSiteAnswer(link)
 	return nil
 }
@@ -102,7 +105,7 @@ func (p *Pool) HandleConnect(link *Link, node topology.NodeID, generation topolo
 // HandleClose records that the driver has closed link, which must be open, or could not connect it.
 func (p *Pool) HandleClose(link *Link, cause error) { p.markClosed(link, cause) }
 
-// CloseIfUnusable closes link if it is unresponsive, or if the directory no longer trusts it.
+// CloseIfUnusable closes link if it is unresponsive, or if the directory no longer trusts it. The first needs admitReplacement.
 func (p *Pool) CloseIfUnusable(link *Link) {
 	if !link.IsOpen() {
 		return
@@ -110,7 +113,7 @@ func (p *Pool) CloseIfUnusable(link *Link) {
 	var cause error
 	node := p.directory.GetNode(link.Node)
 	switch {
-	case link.openCount > 0 && p.clock.IsDue(link.activeAt.Add(LinkTimeout)) && !p.environment.WillResume(link):
+	case link.openCount > 0 && p.clock.IsDue(link.activeAt.Add(LinkTimeout)) && !p.environment.WillResume(link) && p.admitReplacement(link):
 		// A link that outlasts a partition spares its owner a handshake with every client at the end.
 		cause = errUnresponsive
 	case link.owner != nil && node.Endpoint != link.Endpoint, link.isConnected && link.keyGeneration < node.MinKeyGeneration:
@@ -123,9 +126,10 @@ func (p *Pool) CloseIfUnusable(link *Link) {
 	p.closeLink(link, cause)
 }
 
-// CloseIfStalled closes link if it has had no reply for MinStallTime, and loses packets.
+// CloseIfStalled closes link if it has had no reply for MinStallTime, and loses packets. That needs admitReplacement.
 func (p *Pool) CloseIfStalled(link *Link) {
-	if link.IsOpen() && link.openCount > 0 && p.clock.IsDue(link.activeAt.Add(MinStallTime)) && p.clock.IsDue(link.keptUntil) && p.environment.IsStalled(link) {
+	if link.IsOpen() && link.openCount > 0 && p.clock.IsDue(link.activeAt.Add(MinStallTime)) && p.clock.IsDue(link.keptUntil) &&
+		p.environment.IsStalled(link) && p.admitReplacement(link) {
 		p.closeLink(link, errStalled)
 	}
 }
@@ -148,11 +152,13 @@ func (p *Pool) closeLink(link *Link, cause error) {
 
 func (p *Pool) markClosed(link *Link, cause error) {
 	link.isClosed = true
+	p.endDial(link)
 	p.recordSiteClose(link, cause)
 	if link.owner == nil {
 		delete(p.endpointLinks, link.Address)
 	} else if !errors.Is(cause, errOutdated) {
 		link.owner.delayRedial(p, cause)
+		link.owner.hasTimedOut = p.hasTimedOut(link, cause)
 	}
 }
 

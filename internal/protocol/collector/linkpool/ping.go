@@ -47,6 +47,9 @@ func (s *pingState) getLateDelay() time.Duration { return s.roundTrip + LateVote
 // RecordVote measures the round trip of link.
 func (p *Pool) RecordVote(link *Link) {
 	link.machine.isCongested = p.IsReplyLate(link)
+	if !link.machine.isCongested {
+		p.budget.addTokens(timelyVoteTokens)
+	}
 	if s := &link.pings; !s.timedAt.IsZero() {
 		elapsed := p.clock.Now().Sub(s.timedAt)
 		if s.roundTrip, s.timedAt = min(s.roundTrip, elapsed), (time.Time{}); elapsed < s.getLateDelay() {
