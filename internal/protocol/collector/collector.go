@@ -10,7 +10,7 @@
 // A call (call.go) takes these steps, and repeats them after a hold if it may retry:
 //
 //  1. Find the key's group (packages directory and lookup).
-//  2. Wait for room in the window for that group (package flow).
+//  2. Wait for room in the window for that group, and in that of a congested path (package flow, path.go).
 //  3. Ask the owners (attempt.go, progress.go), or one coordinator (coordinated.go), on the links of package linkpool.
 //  4. Count their votes (count.go), and repair a disagreement (repair.go).
 package collector
@@ -44,6 +44,7 @@ type Collector struct {
 	clock          *timing.Clock
 	pool           *linkpool.Pool
 	flows          *flow.Controller
+	path           *flow.PathWindow
 	lookups        *lookup.Resolver
 	attempts       attemptTable
 	requestIDs     requestIDSource
@@ -68,6 +69,7 @@ func New(config Config) *Collector {
 	c.attempts.byID = make(map[clientwire.RequestID]*attempt)
 	c.pool = linkpool.New(c.clock, config.Directory, config.Environment, config.Random)
 	c.flows = flow.NewController(c.clock, config.Random, c.pool)
+	c.path = flow.NewPathWindow(c.clock)
 	c.lookups = lookup.NewResolver(lookup.Config{
 		Clock: c.clock, Directory: config.Directory, Pool: c.pool, Random: config.Random,
 		IssueID: c.requestIDs.issueID, HandleAddresses: c.applyNewerAddresses,

@@ -28,6 +28,7 @@ func (c *Collector) scheduleVotingTimeout(a *attempt) {
 func (c *Collector) handleVotingTimeout(a *attempt) {
 	if c.clock.IsDue(a.progressCheckAt) {
 		a.progressCheckAt = c.clock.Now().Add(progressCheckInterval)
+		c.checkPath(a)
 		c.askUnreachedOwners(a)
 		c.requestNewerAddresses(a)
 	}

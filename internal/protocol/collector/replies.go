@@ -17,6 +17,9 @@ func (c *Collector) HandleConnect(link *Link, node topology.NodeID, generation t
 	if err := c.pool.HandleConnect(link, node, generation); err != nil {
 		return err
 	}
+	if link.HadQuickHandshake() {
+		c.path.RecordQuickHandshake()
+	}
 	if group, isReconnected := c.pool.FindReconnectedGroup(link); isReconnected {
 		c.flows.HandleReconnect(group)
 	}

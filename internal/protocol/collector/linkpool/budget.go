@@ -15,7 +15,7 @@ const (
 	MaxFreeRedials = 12
 	// A handshake within quickHandshakeTime has met neither a queue nor a loss. It earns more than the
 	// two tokens that a replacement can cost, so the rate grows exponentially on a free path.
-	quickHandshakeTime, quickHandshakeTokens = 250 * time.Millisecond, 3
+	quickHandshakeTime, quickHandshakeTokens = 150 * time.Millisecond, 3
 	// timelyVoteTokens keeps the packets of handshakes below those of the calls.
 	timelyVoteTokens = 1.0 / 8
 )
@@ -56,13 +56,18 @@ func (p *Pool) admitRedial(isNeeded bool) bool {
 	return p.budget.redialCount < MaxFreeRedials/2 || p.budget.takeToken(p.clock.Now(), MaxHandshakeTokens/2)
 }
 
+// HadQuickHandshake reports whether l has connected within quickHandshakeTime.
+func (l *Link) HadQuickHandshake() bool {
+	return l.isConnected && l.connectedAt.Sub(l.openedAt) < quickHandshakeTime
+}
+
 // endDial follows the handshake or the close of link.
 func (p *Pool) endDial(link *Link) {
 	if link.isRedial {
 		link.isRedial = false
 		p.budget.redialCount--
 	}
-	if !link.isClosed && !p.clock.IsDue(link.openedAt.Add(quickHandshakeTime)) {
+	if !link.isClosed && link.HadQuickHandshake() {
 		p.budget.addTokens(quickHandshakeTokens)
 	}
 }

@@ -134,6 +134,11 @@ func (p *Pool) CloseIfStalled(link *Link) {
 	}
 }
 
+// IsLosingPackets reports whether link is open, has had no reply for minRetransmissionTimeout, and is stalled.
+func (p *Pool) IsLosingPackets(link *Link) bool {
+	return link.IsOpen() && p.clock.IsDue(link.activeAt.Add(minRetransmissionTimeout)) && p.environment.IsStalled(link)
+}
+
 // CloseIfAlias closes an idle link to a seed that the directory knows under another endpoint.
 // Any other link to a seed becomes that owner's link.
 func (p *Pool) CloseIfAlias(link *Link) {

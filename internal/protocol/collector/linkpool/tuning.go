@@ -10,6 +10,8 @@ const (
 	IdleTimeout = 10 * time.Second
 	// firstReplyTimeout is the time for a reply after a slow handshake.
 	firstReplyTimeout = time.Second
+	// minRetransmissionTimeout is that of Linux. It saves a system call for a link that has just answered.
+	minRetransmissionTimeout = 200 * time.Millisecond
 	// MinStallTime lets TCP repeat a lost segment twice before a progress check replaces its link.
 	MinStallTime = time.Second
 	// DescriptorReleaseDelay is the time for the driver to close a link's socket.
