@@ -96,7 +96,3 @@ func (s *server) ApproveLog(ctx context.Context, request *qcmeshv1.ApproveLogReq
 		done(new(qcmeshv1.ApproveLogResponse), markRejection(v.Log.Approve(request.SignedApproval)))
 	})
 }
-
-func convertCheckpoint(checkpoint registry.Checkpoint) *qcmeshv1.Checkpoint {
-	return &qcmeshv1.Checkpoint{Size: checkpoint.Size, HeadHash: checkpoint.Head[:]}
-}

@@ -18,6 +18,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node/verifierstatus"
 	"github.com/wilhaven/qcmesh/internal/protocol"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -157,7 +158,7 @@ func (s *server) readUnsavedEntries(ctx context.Context) (*logPage, error) {
 			size = saved.Size
 		}
 		for _, file := range files {
-			if file.Size > size && file.Size <= state.Size() && bytes.Equal(convertCheckpoint(state.CheckpointAt(file.Size)).HeadHash, file.HeadHash) {
+			if file.Size > size && file.Size <= state.Size() && bytes.Equal(verifierstatus.ConvertCheckpoint(state.CheckpointAt(file.Size)).HeadHash, file.HeadHash) {
 				size = file.Size - 1 // A crash may have left the last file partial.
 			}
 		}

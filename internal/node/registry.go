@@ -5,6 +5,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/wilhaven/qcmesh/internal/node/verifierstatus"
 	"github.com/wilhaven/qcmesh/internal/protocol"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/registrylog"
@@ -39,7 +40,7 @@ func (s *server) readLogPage(ctx context.Context, startIndex uint64, isLocal boo
 				done(nil, err)
 				return
 			}
-			checkpoint, isUnchecked := convertCheckpoint(v.Registry.Checkpoint()), v.Log.IsUnchecked()
+			checkpoint, isUnchecked := verifierstatus.ConvertCheckpoint(v.Registry.Checkpoint()), v.Log.IsUnchecked()
 			v.Log.Entries.ReadEntries(startIndex, logPageBytes, func(entries [][]byte, err error) {
 				done(&qcmeshv1.ReadRegistryLogResponse{Entries: entries, Checkpoint: checkpoint, LogUnchecked: isUnchecked}, err)
 			})
@@ -60,7 +61,7 @@ func (s *server) ReadRegistrySnapshot(ctx context.Context, request *qcmeshv1.Rea
 	}
 	header := &snapshot.header
 	page := &qcmeshv1.ReadRegistrySnapshotResponse{
-		Checkpoint: convertCheckpoint(header.Checkpoint), ByteCount: uint64(header.ByteCount), Digest: header.Digest[:],
+		Checkpoint: verifierstatus.ConvertCheckpoint(header.Checkpoint), ByteCount: uint64(header.ByteCount), Digest: header.Digest[:],
 	}
 	if !request.OmitData && request.Offset < page.ByteCount {
 		page.Data, err = header.Read(snapshot.store, int(request.Offset), logPageBytes)

@@ -36,6 +36,5 @@ That is an argument from reading; no chain was prototyped or model-checked.
 
 ## The simulator
 
-It runs the nodes' side of membership and restore, and no longer has an operator who [repairs address books](../bugs/node-misses-move-of-all-peers.md). It still restates the commands' side.
-Those packages call nodes from goroutines, wait on real timers and write a real journal, so a seed could not replay them. That needs the commands to become state machines, which was not attempted.
-Real processes cover them, in `test/operations`, `test/keys` and `qcmesh chaos`.
+It runs the nodes' side of membership and restore, and no longer has an operator who [repairs address books](../bugs/node-misses-move-of-all-peers.md). At the time of the split it restated the commands' side.
+We assumed that a seed could replay the commands only as state machines. [They now run unchanged](simulated-commands.md) in some schedules.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -22,10 +23,13 @@ type placement struct {
 	keyGeneration topology.KeyGeneration
 	// hasForeignKey is set if the CA has certified a second key of that generation, which no address book lists.
 	hasForeignKey bool
+	// apiAddress and issuedKeyHash are set if a production command has placed the copy. Otherwise, address serves the API too.
+	apiAddress    string
+	issuedKeyHash topology.KeyHash
 }
 
 func (p *placement) getKey(id topology.NodeID) topology.NodeKey {
-	return topology.NodeKey{Generation: p.keyGeneration, Hash: hashKey(id, p.keyGeneration, p.hasForeignKey)}
+	return topology.NodeKey{Generation: p.keyGeneration, Hash: cmp.Or(p.issuedKeyHash, hashKey(id, p.keyGeneration, p.hasForeignKey))}
 }
 
 func hashKey(id topology.NodeID, generation topology.KeyGeneration, isForeign bool) topology.KeyHash {
@@ -185,7 +189,7 @@ func (g *faultGenerator) startStrays(p *process) {
 // start again, and few nodes may learn the address.
 func (g *faultGenerator) moveNode(p *process) {
 	n := p.node
-	if n.hasCopy() || !g.canBeDuplicated(n) || n.keyGeneration > 0 {
+	if g.hasAdminDirectory || n.hasCopy() || !g.canBeDuplicated(n) || n.keyGeneration > 0 {
 		return
 	}
 	g.mark(replacedMachine)
@@ -224,7 +228,7 @@ func (p *process) installAddressBook(signed authority.Signed) {
 // commitAddressBook is the end of each command that changes the address book. It repeats the book at the
 // owners of group 0 until a majority has stored it, and leaves every other node to the protocol.
 func (m *mesh) commitAddressBook(version uint64) {
-	if version != m.addressBook.Version {
+	if m.hasAdminDirectory || version != m.addressBook.Version {
 		return
 	}
 	findProcess := func(n *node) *process { return n.findProcessAt(n.address, int(n.routes&1)) }

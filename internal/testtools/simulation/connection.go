@@ -82,7 +82,8 @@ func (s *service) Open(link *collector.Link) {
 		if address == n.getHostName() {
 			address = n.address
 		}
-		if slices.ContainsFunc(n.disks, func(d *disk) bool { return d.address == address }) {
+		if index := slices.IndexFunc(n.disks, func(d *disk) bool { return d.address == address || d.apiAddress == address }); index >= 0 {
+			address = n.disks[index].address
 			c.node = n
 		}
 	}

@@ -38,7 +38,6 @@ const (
 	restoredMesh
 	retiredGroup
 	shrunkToOneGroup
-	restoredAfterRetirement
 	abandonedBackup
 	obsoleteDisk
 	obsoleteRecords
@@ -125,7 +124,6 @@ var situationNames = [situationCount]string{
 	restoredMesh:            "the whole mesh was rolled back and restored",
 	retiredGroup:            "a group was retired",
 	shrunkToOneGroup:        "a mesh shrank to one group",
-	restoredAfterRetirement: "a mesh was restored from before a retirement",
 	abandonedBackup:         "a node started from a backup that a restore had abandoned",
 	obsoleteDisk:            "a disk with abandoned registry entries was set aside",
 	obsoleteRecords:         "a salvaged disk with records of an abandoned epoch was set aside",

@@ -106,15 +106,23 @@ func (m *mesh) advanceGrowth() {
 	m.logf("the growth reaches step %d", book.Growth)
 }
 
-func (m *mesh) addOwners() {
+// insertAddedOwners gives each group a sixth node, without an address or a disk.
+func (m *mesh) insertAddedOwners() (ids []topology.NodeID) {
 	groupCount, initial := m.getGroupCount(), m.nodes
-	m.layout, m.nodes, m.addressBook.Growth, m.growth.mayDecideWithThree = topology.GrownLayout, nil, topology.GrowthListed, true
-	var ids []topology.NodeID
+	m.layout, m.nodes, m.growth.mayDecideWithThree = topology.GrownLayout, nil, true
 	for group := range topology.GroupID(groupCount) {
 		added := &node{mesh: m, id: m.layout.Owner(group, topology.GrowableReplicas), group: group}
 		m.nodes = append(append(m.nodes, initial[int(group)*topology.GrowableReplicas:][:topology.GrowableReplicas]...), added)
-		m.addressBook.AddedNodes = append(m.addressBook.AddedNodes, topology.Address{Keys: topology.KeyState{Hash: hashKey(added.id, 0, false)}})
 		ids = append(ids, added.id)
+	}
+	return ids
+}
+
+func (m *mesh) addOwners() {
+	ids := m.insertAddedOwners()
+	m.addressBook.Growth = topology.GrowthListed
+	for _, id := range ids {
+		m.addressBook.AddedNodes = append(m.addressBook.AddedNodes, topology.Address{Keys: topology.KeyState{Hash: hashKey(id, 0, false)}})
 	}
 	m.placeNodes(ids...)
 	for _, id := range ids {

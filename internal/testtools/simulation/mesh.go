@@ -9,7 +9,8 @@
 //
 // checker.go tests every answer against a model, invariants.go tests the nodes'
 // state, and schedule.go requires progress once the faults stop. faultmodel.go bounds the
-// faults, and operator.go says when a recovery may wait for a command.
+// faults, and operator.go says when a recovery may wait for a command. command_test.go has the
+// schedules that run the production code of the operator's commands.
 package simulation
 
 import (
@@ -33,6 +34,9 @@ const (
 	// maxRecordCount ends a livelock that writes records, which slow every later event.
 	maxRecordCount = 10_000
 )
+
+// clockStart is the earliest time that a clock shows at simulated time zero.
+var clockStart = time.Unix(1_800_000_000, 0)
 
 // violation is the panic value that ends a run.
 type violation struct{ property, detail string }
@@ -108,7 +112,9 @@ type mesh struct {
 
 	// addressBook is the authority's latest.
 	addressBook topology.AddressBook
-	restores    restoreHistory
+	// hasAdminDirectory leaves every change of the address book, and its publication, to the production commands.
+	hasAdminDirectory bool
+	restores          restoreHistory
 	// archivingSlots has, for each encoded entry, the registry owners that have archived it.
 	archivingSlots     map[string]quorum.Slots
 	hasDeclaredAnchors bool
@@ -139,6 +145,14 @@ type mesh struct {
 
 // newMesh returns a mesh whose nodes are starting from formatted disks.
 func newMesh(config meshConfig, random *rand.Rand, trace io.Writer) *mesh {
+	m := newStoppedMesh(config, random, trace)
+	m.placeAllNodes(config.hasSites)
+	m.startFormattedNodes()
+	return m
+}
+
+// newStoppedMesh returns a mesh whose nodes have neither addresses nor disks.
+func newStoppedMesh(config meshConfig, random *rand.Rand, trace io.Writer) *mesh {
 	m := &mesh{
 		conditions: healthyConditions,
 		random:     random,
@@ -155,12 +169,14 @@ func newMesh(config meshConfig, random *rand.Rand, trace io.Writer) *mesh {
 	for id := range topology.NodeID(config.replicas * config.groupCount) {
 		m.nodes = append(m.nodes, &node{mesh: m, id: id, group: m.layout.Group(id)})
 	}
-	m.placeAllNodes(config.hasSites)
+	return m
+}
+
+func (m *mesh) startFormattedNodes() {
 	for _, n := range m.nodes {
 		n.current = n.addDisk(image{})
 		n.start()
 	}
-	return m
 }
 
 func (m *mesh) schedule(delay time.Duration, run func()) {
@@ -218,7 +234,7 @@ func (m *mesh) drawDuration(limit time.Duration) time.Duration {
 }
 
 func (m *mesh) drawClockBase() time.Time {
-	return time.Unix(1_800_000_000, 0).Add(m.drawDuration(maxClockOffset))
+	return clockStart.Add(m.drawDuration(maxClockOffset))
 }
 
 func drawElement[T any](random *rand.Rand, elements ...T) T {

@@ -43,7 +43,7 @@ func (m *mesh) retireGroups(groups ...topology.GroupID) authority.Signed {
 }
 
 // runRetirement removes some groups of a settled mesh. Their machines go on running, are
-// off, or boot from old disks. The mesh then faces faults, a rollback or a restore without them.
+// off, or boot from old disks. The mesh then faces faults without them. Only one node is told.
 func (w *workload) runRetirement() {
 	m := w.mesh
 	groups := []topology.GroupID{1 + topology.GroupID(m.random.IntN(m.getGroupCount()-1))}
@@ -51,29 +51,20 @@ func (w *workload) runRetirement() {
 		groups = append(groups, other)
 	}
 	placed := m.acceptInNewEpoch(groups[0])
-	backup := m.backUpMesh()
 	m.emptyGroups(groups...)
 	m.waitUntilSettled()
 	signed := m.retireGroups(groups...)
-	// The operator copies the book to the machines that remain, as the command does on one host.
 	remaining := m.listUnretiredNodes()
-	for _, n := range remaining {
-		n.addressBook, n.current.addressBook = signed, signed
-	}
 	drawElement(m.random, remaining...).findVoter().installAddressBook(signed)
 	m.runFor(witnessDelay)
 
-	switch m.random.IntN(3) {
-	case 0:
-		m.runRestoreAfterRetirement(backup, groups)
-	case 1:
+	if m.drawBool(0.5) {
 		m.bootRetiredNodes(groups)
-		w.runFaults()
-	case 2:
+	} else {
 		m.applyUpdate(w.addCommittee().update)
 		m.schedule(m.drawDuration(witnessDelay), func() { m.bootRetiredNodes(groups) })
-		w.runFaults()
 	}
+	w.runFaults()
 	if result := m.decideAll(placed)[0].result; result.Reason != certificate.ReasonSealed || !result.HistoryIncomplete {
 		reportViolation("retirement", "a key of a retired group got %+v, expected a sealed key with an incomplete history", result)
 	}
@@ -90,22 +81,4 @@ func (m *mesh) bootRetiredNodes(groups []topology.GroupID) {
 			m.schedule(m.drawDuration(witnessDelay/10), n.start)
 		}
 	}
-}
-
-// runRestoreAfterRetirement is `restore --all` from a backup in which groups still have epochs.
-func (m *mesh) runRestoreAfterRetirement(backup meshBackup, groups []topology.GroupID) {
-	for _, n := range m.nodes {
-		if m.isRetired(n.group) {
-			n.crash()
-		}
-	}
-	m.rollBackMesh(backup, m.listUnretiredNodes()...)
-	restores := m.orderRestores(m.getGroupCount())
-	m.applyUpdate(&registry.Update{GroupCount: m.getGroupCount(), Drains: groups})
-	m.applyUpdate(m.buildPrunesOfGroups(groups))
-	m.applyUpdate(restores)
-	m.waitUntilSettled()
-	m.restores.isRolledBack = false
-	m.acceptInNewEpoch(topology.RegistryGroup)
-	m.mark(restoredAfterRetirement)
 }

@@ -63,7 +63,7 @@ func (n *node) replaceKeys(isMoved bool) authority.Signed {
 // moveNode, the old machine may never have stopped.
 func (g *faultGenerator) revokeMachine(p *process) {
 	n := p.node
-	if n.hasCopy() || !g.canBeDuplicated(n) {
+	if g.hasAdminDirectory || n.hasCopy() || !g.canBeDuplicated(n) {
 		return
 	}
 	books := []authority.Signed{n.revokeKeys(), n.replaceKeys(g.drawBool(0.5))}
