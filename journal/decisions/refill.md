@@ -91,3 +91,10 @@ registry entry of megabytes it probed every byte, again after each doubling of t
 
 The search now skips the bytes that are no record tag, and probes no position twice. On six shared CPUs with all stores in memory, one run each, the import of 860 MB took 2.1 s instead of 4.7,
 and p99 during it was 2.4 times normal instead of 8.2. Of the 1.2 s before the node's fences, a quarter are registry snapshots that the next entries supersede. They stay, because all nodes take them at the same log sizes.
+
+Three alternating rounds on the 32 vCPUs and their disk, with 182,000 epochs and 790 MB, confirm the time but not the p99:
+
+| | Ready, s | MB/s from the start of the process | First vote, s | p99, times normal |
+|---|---|---|---|---|
+| Every byte | 5.2, 5.1, 5.6 | 153, 154, 143 | 1.96, 2.02, 2.33 | 3.9, 3.2, 3.7 |
+| Tags only | 3.2, 3.8, 3.1 | 245, 208, 254 | 1.97, 2.48, 1.81 | 3.4, 3.7, 4.3 |
