@@ -107,6 +107,15 @@ func TestDialsToDeadOwnersDoNotDelayThoseToLiveOnes(t *testing.T) {
 	require.Equal(t, "the number of accepted calls", countAccepted(calls), len(calls))
 }
 
+func TestDialsThatNoCallNeedsLeaveRoomForAMajority(t *testing.T) {
+	h := newSiteHarness(t)
+	h.timeOutLinks()
+	for group := range topology.GroupID(siteGroupCount - 1) {
+		h.Connect(group + 1)
+	}
+	h.runCall(allSites)
+}
+
 func TestClientReplacesAllLinksThatAFirewallHasForgotten(t *testing.T) {
 	h := newSiteHarness(t)
 	forgotten := slices.Clone(h.links)
@@ -136,7 +145,7 @@ func TestClientWhosePathStallsStartsOneAttemptAtATime(t *testing.T) {
 
 func TestStalledGroupsDoNotLimitTheAttemptsAtOthers(t *testing.T) {
 	for name, isStalled := range map[string]func(group int) bool{
-		"a few groups in a row": func(group int) bool { return group < flow.MinStalledGroups-1 },
+		"a few groups in a row": func(group int) bool { return group%10 < flow.MinStalledGroups-1 },
 		"every second group":    func(group int) bool { return group%2 == 0 },
 	} {
 		t.Run(name, func(t *testing.T) {
