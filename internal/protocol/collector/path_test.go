@@ -113,7 +113,7 @@ func TestDialsThatNoCallNeedsLeaveRoomForAMajority(t *testing.T) {
 	for group := range topology.GroupID(siteGroupCount - 1) {
 		h.Connect(group + 1)
 	}
-	h.runCall(allSites)
+	require.Equal(t, "the number of accepted calls", countAccepted(h.runLoad(siteCallGap, isAlwaysReachable)), 1)
 }
 
 func TestClientReplacesAllLinksThatAFirewallHasForgotten(t *testing.T) {
