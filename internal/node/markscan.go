@@ -46,6 +46,9 @@ func (s *server) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksReque
 	if err != nil {
 		return nil, err
 	}
+	if err := s.syncLogIfShorter(ctx, request.MinLogSize); err != nil {
+		return nil, err
+	}
 	scan, err := callLoop(ctx, s, func(v *protocol.Verifier, done func(*markScan, error)) {
 		if !v.Replica.IsServing() || v.Registry.Size() < request.MinLogSize {
 			done(nil, fmt.Errorf("%w: %s is not active, or lacks registry log entries", host.ErrUnavailable, v.ID))
@@ -75,6 +78,22 @@ func (s *server) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksReque
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
 	return page, nil
+}
+
+// syncLogIfShorter tries to fetch the registry log up to minSize. A later event of the loop
+// follows the flush in which the prunes of those entries are passed to the store.
+func (s *server) syncLogIfShorter(ctx context.Context, minSize uint64) error {
+	if minSize == 0 {
+		return nil
+	}
+	_, err := callLoop(ctx, s, func(v *protocol.Verifier, done func(*struct{}, error)) {
+		if v.Registry.Size() >= minSize || !v.Replica.IsServing() {
+			done(nil, nil)
+			return
+		}
+		v.Log.Syncer.Sync(func(error) { done(nil, nil) }) // The caller checks the size again.
+	})
+	return err
 }
 
 // readSteps joins the results of readPage to one response.

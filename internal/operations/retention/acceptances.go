@@ -63,6 +63,8 @@ func (a *Pruner) WriteAcceptances(ctx context.Context, query AcceptanceQuery, ou
 		// The address book answers for the retired groups.
 		scans.prunedUnixMilli = a.Addresses.GetLastRetiredRelease(a.Layout)
 		scans.isPrunedTimeUnknown = len(groups) < state.GroupCount() && scans.prunedUnixMilli == 0
+		// An owner that has yet to prune such an epoch would neither list its marks nor date them.
+		request.MinLogSize = state.FindEpochByID(registry.CompactedEpochID).Version
 		request.EpochRanges = append(request.EpochRanges, reports.NewUnusedRange())
 	}
 	if err := e.exportGroups(ctx, groups, output, scans.scanGroup); err != nil {
