@@ -87,9 +87,15 @@ It also read the changes to the mutants, the simulator and `test/audit`. The sam
 | `TestHeldForgeriesPauseOnlyTheirIdentity`, `TestFullWindowSendsTheNewestCallNext`, `TestEarlyPingsPauseUntilAFirstVoteIsOnTime`, `TestSlowOwnersGetNoMorePings` | They follow intended changes. | As strict: each keeps exact expectations, on both sides of the new rule. |
 | `TestEachCallOfABurstStartsOnceWithItsOwnResult`, `TestMarksAreJoinedInMemoryAndAcrossFiles`, the tests that run the manual's commands, and those that name a split type | Setup only | As strict |
 | The simulator's liars | A forged vote states the initial group size. | Stricter: clients had discarded the old forgery in a grown group. |
+| The upgrade tests' `requireRecords` | Each read has its own timeout. | As strict: the assertions and the allowance for retries stay, and a read that hangs still fails. |
+| The simulator's `applyUpdate` | It also asks again after a hypervisor's signal. | Still narrower than at c936f9a7, where any new incarnation sufficed. |
+| The simulator's `canBecomeStale` | A copy of an added owner limits the stale disks, like that of any other. | Fewer faults, and right: the fault model has that rule. |
+| The simulator's restore after a retirement | The production command replaces its restatement. | Stricter in what it runs, but **fewer seeds**: about four by default, and no coverage mark shows that one ran. |
+| `TestOnlyALargeHeapThatAllocatesSlowlyIsCollectedEarly`, and the tests of background processors and read intervals | They follow changed constants. | As strict |
 | Mutants of moved code | Rewritten | Each makes the same change as before. The one of the deleted limit on rounds gave way to three. |
 
 | Bug that reading found | Test, which failed before its fix |
 |---|---|
 | Three liars of six still deceived a client with a certificate from after the growth, if its program built its own `Config`, replaced the CA pool or used `WithIdentity`. | `TestIdentityFromAfterTheGrowthCountsNoThreeOfFive` |
 | After a site's return, one false vote held each call for up to 40 s, because the client failed the attempt without asking the owners whose redials it had deferred. | `TestSkippedOwnersAreAskedWhenTheOthersDisagree` |
+| An owner that lagged a prune made `acceptances` report its period as complete. | `TestOwnerThatLagsAPruneDoesNotMakeItsPeriodComplete` |
