@@ -16,31 +16,33 @@ import (
 
 const pathOutage = 20 * time.Second
 
-// runLoad starts a call per siteCallGap for duration, and returns the calls. The links for which
-// isReachable is true answer after 1 ms. The others are stalled, and their requests are lost.
+// runLoad starts a call per siteCallGap for duration, and returns the calls.
 func (h *siteHarness) runLoad(duration time.Duration, isReachable func(*Link) bool) (calls []*testCall) {
 	for range duration / siteCallGap {
 		calls = append(calls, h.startNextCall())
-		end := h.clock.Now().Add(siteCallGap)
-		for len(h.requests) > 0 {
-			requests := h.takeRequests()
-			h.advanceTime(time.Millisecond)
-			for _, to := range requests {
-				switch {
-				case !to.link.IsOpen():
-				case isReachable(to.link):
-					if !to.link.IsConnected() {
-						h.requireNoError(h.HandleConnect(to.link, to.link.Node, 0))
-					}
-					h.reply(to, h.buildEndorsement(to))
-				case !slices.Contains(h.stalledLinks, to.link):
-					h.stalledLinks = append(h.stalledLinks, to.link)
-				}
-			}
-		}
-		h.advanceTime(max(end.Sub(h.clock.Now()), 0))
+		h.serveRequests(siteCallGap, isReachable)
 	}
 	return calls
+}
+
+// serveRequests advances the time by duration. The links for which isReachable is true
+// answer within 1 ms. The others are stalled, and their requests are lost.
+func (h *siteHarness) serveRequests(duration time.Duration, isReachable func(*Link) bool) {
+	for range duration / time.Millisecond {
+		h.advanceTime(time.Millisecond)
+		for _, to := range h.takeRequests() {
+			switch {
+			case !to.link.IsOpen():
+			case isReachable(to.link):
+				if !to.link.IsConnected() {
+					h.requireNoError(h.HandleConnect(to.link, to.link.Node, 0))
+				}
+				h.reply(to, h.buildEndorsement(to))
+			case !slices.Contains(h.stalledLinks, to.link):
+				h.stalledLinks = append(h.stalledLinks, to.link)
+			}
+		}
+	}
 }
 
 func isNeverReachable(*Link) bool { return false }
@@ -120,7 +122,7 @@ func TestClientReplacesAllLinksThatAFirewallHasForgotten(t *testing.T) {
 	h := newSiteHarness(t)
 	forgotten := slices.Clone(h.links)
 	isNew := func(link *Link) bool { return !slices.Contains(forgotten, link) }
-	h.runLoad(pathOutage, isNew)
+	h.runLoad(pathOutage/2, isNew)
 	calls := h.runLoad(siteGroupCount*siteCallGap, isNew)
 	require.Equal(t, "the number of accepted calls", countAccepted(calls), len(calls))
 }
@@ -167,4 +169,21 @@ func TestClientWithAFullWindowFindsTheGroupsThatAnswer(t *testing.T) {
 	h.runLoad(pathOutage, isInLiveGroup)
 	calls := h.runLoad(pathOutage, isInLiveGroup)
 	require.Equal(t, "the number of accepted calls", countAccepted(calls), len(calls)/2)
+}
+
+func TestOneUnreachableGroupDoesNotKeepTheWindowSmall(t *testing.T) {
+	h := newSiteHarness(t)
+	h.runLoad(3*time.Second, isNeverReachable)
+	h.serveRequests(2*AttemptTimeout, isNeverReachable)
+	isInLiveGroup := func(link *Link) bool { return link.Node/6 != 0 }
+	// A slow client alternates between the unreachable group and another. In the first round the window is still one.
+	for round := range 10 {
+		h.callCount = 0
+		h.startNextCall()
+		h.serveRequests(2*progressCheckInterval, isInLiveGroup)
+		h.callCount = siteGroupCount - 1
+		acceptedCount := countAccepted(h.runLoad(siteCallGap, isInLiveGroup))
+		require.Equal(t, "the number of calls that are accepted at once", acceptedCount, min(round, 1))
+		h.serveRequests(2*AttemptTimeout, isInLiveGroup)
+	}
 }

@@ -29,6 +29,8 @@ type PathWindow struct {
 	// stalledGroups have had a stalled attempt that began after quickVerdictAt.
 	stalledGroups  []topology.GroupID
 	quickVerdictAt time.Time
+	// isLate is that of the latest RecordVerdict.
+	isLate bool
 }
 
 // NewPathWindow returns a window that does not apply yet.
@@ -60,12 +62,13 @@ func (w *PathWindow) HasQuickVerdictSince(startedAt time.Time) bool {
 	return w.quickVerdictAt.After(startedAt)
 }
 
-// RecordStall follows an attempt at group that lost packets keep from a majority.
+// RecordStall follows an attempt at group that lost packets keep from a majority. Unreachable groups can fill the window with such
+// attempts, so without a late verdict it shrinks only after the stalls of more than two windows.
 func (w *PathWindow) RecordStall(group topology.GroupID) {
-	if w.size == 0 && !slices.Contains(w.stalledGroups, group) {
+	if !slices.Contains(w.stalledGroups, group) {
 		w.stalledGroups = append(w.stalledGroups, group)
 	}
-	if w.size > 0 || len(w.stalledGroups) >= MinStalledGroups {
+	if w.size > 0 && w.isLate || len(w.stalledGroups) >= MinStalledGroups+2*int(w.size) {
 		w.size = max(w.size/2, 1)
 	}
 }
@@ -76,7 +79,7 @@ func (w *PathWindow) RecordVerdict(startedAt time.Time, isLate bool) {
 	if !w.clock.IsDue(startedAt.Add(quickVerdictTime)) {
 		w.quickVerdictAt, w.stalledGroups = w.clock.Now(), w.stalledGroups[:0]
 	}
-	switch {
+	switch w.isLate = isLate; {
 	case w.size == 0:
 		return
 	case w.size >= maxPathWindow && w.backlog.getLength() == 0:
