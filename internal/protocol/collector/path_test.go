@@ -187,3 +187,15 @@ func TestOneUnreachableGroupDoesNotKeepTheWindowSmall(t *testing.T) {
 		h.serveRequests(2*AttemptTimeout, isInLiveGroup)
 	}
 }
+
+func TestQuickHandshakeEnlargesTheWindow(t *testing.T) {
+	h := newSiteHarness(t)
+	h.runLoad(3*time.Second, isNeverReachable)
+	openCount := h.CountOpenAttempts()
+	last := h.pool.GetGroup(siteGroupCount - 1)
+	h.HandleClose(last.GetConnectedLink(0), syscall.ECONNRESET)
+	link := last.OpenVoteLink(0, true)
+	h.requireNoError(h.HandleConnect(link, link.Node, 0))
+	h.endEvent()
+	require.Equal(t, "the number of open attempts", h.CountOpenAttempts(), openCount+1)
+}
