@@ -23,8 +23,7 @@ type Request struct {
 
 // Key identifies a decision key within one verifier.
 type Key struct {
-	Epoch uint32
-	Round uint64
+	Epoch, Round uint64
 }
 
 // Decision is what a Queue does with a request.
