@@ -184,3 +184,72 @@ func TestCoordinatedClientRefreshesOnceAfterALookupLinkCloses(t *testing.T) {
 	require.Equal(t, "lookups after a link has closed", countLookups(), 1)
 	require.Equal(t, "lookups after that refresh", countLookups(), 0)
 }
+
+// startCallsAfterAnUnansweredLookup starts calls for count unknown epochs.
+func (h *harness) startCallsAfterAnUnansweredLookup(count int) (calls []*testCall) {
+	h.startCallInEpoch(2, false, time.Minute)
+	h.advanceTime(AttemptTimeout)
+	h.takeRequests()
+	for index := range count {
+		calls = append(calls, h.startCallInEpoch(uint64(3+index), true, time.Minute))
+	}
+	return calls
+}
+
+func countLookups(requests []request) int {
+	ids := make(map[clientwire.RequestID]bool)
+	for _, to := range selectRequests[*clientwire.Lookup](requests) {
+		ids[to.id] = true
+	}
+	return len(ids)
+}
+
+func TestUnansweredLookupsRunOneAtATime(t *testing.T) {
+	h := newConnectedHarness(t)
+	h.startCallsAfterAnUnansweredLookup(100)
+	h.advanceTime(10*AttemptTimeout - time.Millisecond)
+	require.Equal(t, "the number of lookups in ten timeouts", countLookups(h.takeRequests()), 10)
+}
+
+func TestAnyAnswerStartsTheLookupsThatWait(t *testing.T) {
+	for name, answer := range map[string]func(*harness, []request){
+		"a placement": (*harness).answerLookups,
+		"a hold":      func(h *harness, requests []request) { h.abstain(requests, noMajority) },
+		"a vote": func(h *harness, _ []request) {
+			h.startCall(false, time.Minute)
+			h.endorse(h.takeRequests()[:1], clientwire.LoadNormal)
+		},
+	} {
+		h := newConnectedHarness(t)
+		h.startCallsAfterAnUnansweredLookup(100)
+		answer(h, h.takeRequests())
+		require.Equal(t, "the number of lookups after "+name, countLookups(h.takeRequests()), 99)
+	}
+}
+
+func TestOverduePageSparesTheLookupsOfItsEpochs(t *testing.T) {
+	h := newConnectedHarness(t)
+	h.Refresh(func(error) {})
+	h.endEvent()
+	to := h.takeRequests()[0]
+	h.advanceTime(2 * AttemptTimeout)
+	h.takeRequests()
+	page := h.buildLookupReply(to)
+	page.Placements = []clientwire.Placement{{Committee: h.startCall(true, 0).Certificate.Committee, Epoch: 2, Stripes: topology.Stripes{0}}}
+	page.NextEpochID, page.EpochCount = 2, 2
+	h.reply(to, page)
+	h.startCallInEpoch(2, true, time.Minute)
+	require.Equal(t, "the number of lookups and attempts", []int{countLookups(h.takeRequests()), h.CountOpenAttempts()}, []int{0, 1})
+	require.Equal(t, "the first epoch ID of the next page", h.Directory.BuildPageRequest().FirstEpochID, 2)
+}
+
+func TestLookupTargetsAreListedOnlyAfterAChange(t *testing.T) {
+	h := newConnectedHarness(t)
+	require.Equal(t, "the allocations of ListLookupTargets", testing.AllocsPerRun(10, func() { h.Directory.ListLookupTargets() }), 0)
+	h.Directory.SetReloadedSeeds([]string{"added:1"})
+	_, seeds := h.Directory.ListLookupTargets()
+	require.Equal(t, "the seeds after a reload", seeds, []string{"added:1"})
+	h.Directory.SetNodes(100, []clientwire.Node{{ID: 100, Endpoint: "added:1"}})
+	_, seeds = h.Directory.ListLookupTargets()
+	require.Equal(t, "the number of seeds that no node has", len(seeds), 0)
+}

@@ -36,7 +36,9 @@ type Directory struct {
 	nodes            map[topology.NodeID]knownNode
 	retiredEndpoints map[string]topology.NodeID
 	// nodeIDs lists the nodes that have an endpoint. Those of retired groups have none.
-	nodeIDs    []topology.NodeID
+	nodeIDs []topology.NodeID
+	// fallbacks caches the result of listFallbacks, which takes time for every node. It is nil after a change.
+	fallbacks  *fallbackEndpoints
 	placements map[string][]clientwire.Placement // by committee
 	// A page is a lookup of all addresses and placements from one epoch ID on. The pages read so
 	// far had the address book of addressBookVersion, and all epochs below nextEpochID.
@@ -64,13 +66,17 @@ func (d *Directory) HasSeeds() bool { return len(d.seeds) > 0 }
 func (d *Directory) SetReloadedSeeds(seeds []string) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.reloadedSeeds = seeds
+	d.reloadedSeeds, d.fallbacks = seeds, nil
 }
 
 // ListSeeds returns the first and the reloaded seeds, in order.
 func (d *Directory) ListSeeds() []string {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
+	return d.listSeeds()
+}
+
+func (d *Directory) listSeeds() []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(d.seeds, d.reloadedSeeds))))
 }
 
@@ -136,6 +142,19 @@ func (d *Directory) JoinReply(origin Origin, reply *clientwire.LookupReply, isPa
 	} else if reply.AddressBookVersion < d.addressBookVersion {
 		d.addressBookVersion = 0 // A false version would hide every later address book.
 	}
+}
+
+// JoinOverduePage adds the placements of a page from firstEpochID on. It ignores the addresses, which may be outdated by now.
+func (d *Directory) JoinOverduePage(firstEpochID uint32, reply *clientwire.LookupReply) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.nextEpochID != firstEpochID { // Another read has had this page.
+		return
+	}
+	for _, placement := range reply.Placements {
+		d.addPlacement(placement)
+	}
+	d.nextEpochID = min(reply.NextEpochID, NoPlacements-1)
 }
 
 func (d *Directory) addPlacement(added clientwire.Placement) {

@@ -26,35 +26,40 @@ func (d *Directory) GetAddressBookVersion(node topology.NodeID) uint64 {
 	return d.nodes[node].addressBookVersion
 }
 
-// ListLookupTargets returns the known nodes, and the fallback endpoints that are neither among them nor retired.
-func (d *Directory) ListLookupTargets() (nodeIDs []topology.NodeID, seeds []string) {
-	isKnown := make(map[string]bool)
-	if d.GetLayout().Replicas > 0 {
-		nodeIDs = d.ListNodeIDs()
-	}
-	for _, id := range nodeIDs {
-		isKnown[d.GetNode(id).Endpoint] = true
-	}
-	return nodeIDs, slices.DeleteFunc(d.listFallbackEndpoints(), func(seed string) bool { return isKnown[seed] || d.isEndpointRetired(seed) })
+// fallbackEndpoints are the seeds, and the endpoints that only one verifier's report has replaced, except for retired ones.
+type fallbackEndpoints struct {
+	// unlisted are those of all that no known node has.
+	all, unlisted []string
 }
 
-// listFallbackEndpoints returns the seeds, and the endpoints that only one verifier's report has replaced.
-func (d *Directory) listFallbackEndpoints() []string {
-	seeds := d.ListSeeds()
-	endpoints := slices.Clone(seeds)
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
+// ListLookupTargets returns the known nodes, and the fallback endpoints that are neither among them nor retired.
+// The caller must not modify either.
+func (d *Directory) ListLookupTargets() (nodeIDs []topology.NodeID, seeds []string) {
+	hasLayout := d.GetLayout().Replicas > 0
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.fallbacks == nil {
+		d.fallbacks = d.listFallbacks()
+	}
+	if !hasLayout {
+		return nil, d.fallbacks.all
+	}
+	return d.nodeIDs, d.fallbacks.unlisted
+}
+
+// listFallbacks requires the mutex.
+func (d *Directory) listFallbacks() *fallbackEndpoints {
+	seeds, isListed := d.listSeeds(), make(map[string]bool, len(d.nodeIDs))
+	all := slices.Clone(seeds)
 	for _, id := range d.nodeIDs {
-		if previous := d.nodes[id].previousEndpoint; previous != "" && !slices.Contains(seeds, previous) {
-			endpoints = append(endpoints, previous)
+		node := d.nodes[id]
+		if isListed[node.Endpoint] = true; node.previousEndpoint != "" && !slices.Contains(seeds, node.previousEndpoint) {
+			all = append(all, node.previousEndpoint)
 		}
 	}
-	return endpoints
-}
-
-func (d *Directory) isEndpointRetired(endpoint string) bool {
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	node, isKnown := d.retiredEndpoints[endpoint]
-	return isKnown && d.nodes[node].MinKeyGeneration.IsRetired()
+	all = slices.DeleteFunc(all, func(endpoint string) bool {
+		node, isKnown := d.retiredEndpoints[endpoint]
+		return isKnown && d.nodes[node].MinKeyGeneration.IsRetired()
+	})
+	return &fallbackEndpoints{all, slices.DeleteFunc(slices.Clone(all), func(endpoint string) bool { return isListed[endpoint] })}
 }

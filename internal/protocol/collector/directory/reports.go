@@ -146,6 +146,10 @@ func (d *Directory) MarkReached(node topology.NodeID) {
 
 // joinNodes requires the mutex. If r follows a failure, nodes must be empty or the whole address book.
 func (d *Directory) joinNodes(r report, nodes []clientwire.Node) {
+	if len(nodes) == 0 {
+		return
+	}
+	d.fallbacks = nil
 	hasNewList := false
 	for _, reported := range nodes {
 		known := d.nodes[reported.ID]
@@ -161,7 +165,7 @@ func (d *Directory) joinNodes(r report, nodes []clientwire.Node) {
 		d.dropOrphanedRevocations(r, reported)
 		hasNewList = hasNewList || wasListed != (d.nodes[reported.ID].Endpoint != "")
 	}
-	if r.followsFailure && len(nodes) > 0 {
+	if r.followsFailure {
 		isReported := make(map[topology.NodeID]bool, len(nodes))
 		for _, reported := range nodes {
 			isReported[reported.ID] = true

@@ -116,6 +116,9 @@ func appendLink(links []*linkpool.Link, link *linkpool.Link) []*linkpool.Link {
 
 // RecordAnswer makes link the first choice of later lookups.
 func (r *Resolver) RecordAnswer(link *linkpool.Link) {
+	if r.prober.isActive {
+		r.prober.setActive(false)
+	}
 	if !slices.Contains(r.recentLinks[:], link) {
 		copy(r.recentLinks[1:], r.recentLinks[:])
 		r.recentLinks[0] = link

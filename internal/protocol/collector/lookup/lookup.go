@@ -84,6 +84,10 @@ func (r *Resolver) AwaitPlacement(call Waiter, key certificate.Key) {
 			return
 		}
 	}
+	if r.prober.isBlocked() {
+		r.prober.waiting = append(r.prober.waiting, call)
+		return
+	}
 	r.startLookup(&lookup{request: clientwire.Lookup{Key: key}, calls: []Waiter{call}}, r.chooseLookupLinks())
 }
 
@@ -132,6 +136,7 @@ func (r *Resolver) takeLookup(link *linkpool.Link, id clientwire.RequestID) *loo
 func (r *Resolver) HandleReply(link *linkpool.Link, reply *clientwire.LookupReply) {
 	l := r.takeLookup(link, reply.ID)
 	if l == nil {
+		r.joinOverduePage(link, reply)
 		return
 	}
 	if err := r.directory.GroupSize.CheckReported(link.Node, reply.Replicas); err != nil {
@@ -150,6 +155,16 @@ func (r *Resolver) HandleReply(link *linkpool.Link, reply *clientwire.LookupRepl
 		r.startLookup(&lookup{request: r.directory.BuildPageRequest(), done: l.done}, []*linkpool.Link{link})
 	default:
 		r.endLookup(l, outcome.Outcome{})
+	}
+}
+
+// joinOverduePage keeps the placements of a page that a congested path has delayed. Each later
+// read of that page would time out too, and each of its epochs would need a lookup.
+func (r *Resolver) joinOverduePage(link *linkpool.Link, reply *clientwire.LookupReply) {
+	index := slices.IndexFunc(r.overduePages, func(l *lookup) bool { return l.request.ID == reply.ID && slices.Contains(l.unanswered, link) })
+	if index >= 0 && r.directory.GroupSize.CheckReported(link.Node, reply.Replicas) == nil {
+		r.directory.JoinOverduePage(r.overduePages[index].request.FirstEpochID, reply)
+		r.overduePages = slices.Delete(r.overduePages, index, index+1)
 	}
 }
 
@@ -173,6 +188,9 @@ func (l *lookup) HandleTimeout() {
 		r.clock.SetTimer(&l.timer, l.startedAt.Add(min(2*age, timing.AttemptTimeout)))
 		return
 	}
+	if l.isPage() {
+		r.overduePages = append(slices.Delete(r.overduePages, 0, max(len(r.overduePages)+1-maxOverduePages, 0)), l)
+	}
 	r.endLookup(l, l.failure)
 }
 
@@ -187,6 +205,9 @@ func (r *Resolver) endLookup(l *lookup, failure outcome.Outcome) {
 	hasFailed := !failure.IsZero()
 	if hasFailed && !l.isAddressCheck() {
 		clear(r.recentLinks[:]) // the next lookup asks other verifiers
+	}
+	if len(l.calls) > 0 {
+		r.prober.setActive(hasFailed && failure.GetRank() <= outcome.RankUnreachable)
 	}
 	if l.done != nil {
 		l.done(failure.ToError())

@@ -25,6 +25,8 @@ const (
 	maxLinks   = 16
 	// AddressCheckInterval bounds the reads of one owner's addresses that its late votes and abstentions cause.
 	AddressCheckInterval = time.Second
+	// maxOverduePages covers the reads of one collector during linkpool.LinkTimeout.
+	maxOverduePages = 6
 )
 
 // Waiter is a call that waits for a placement. Both methods do nothing if it no longer waits.
@@ -55,6 +57,9 @@ type Resolver struct {
 
 	// open is short, because calls for one key's epoch share a lookup.
 	open []*lookup
+	// overduePages are the last reads of a page that have timed out.
+	overduePages []*lookup
+	prober       prober
 	// recentLinks are the last links that answered. A lookup on them needs no handshake.
 	recentLinks [FanOut]*linkpool.Link
 	// untriedTargets has the indexes of the lookup targets that chooseOtherLink has yet to draw in its current pass.
@@ -65,10 +70,12 @@ type Resolver struct {
 
 // NewResolver returns a resolver without lookups.
 func NewResolver(config Config) *Resolver {
-	return &Resolver{
+	r := &Resolver{
 		clock: config.Clock, directory: config.Directory, pool: config.Pool, random: config.Random,
 		issueID: config.IssueID, handleAddresses: config.HandleAddresses,
 	}
+	r.prober.resolver, r.prober.timer.Handler = r, &r.prober
+	return r
 }
 
 // GetRecentLinks returns the links that answered last, the latest first. Elements may be nil.
@@ -90,7 +97,9 @@ func (r *Resolver) HandleAbstention(link *linkpool.Link, id clientwire.RequestID
 // HandleClose continues the lookups that waited for link without it.
 func (r *Resolver) HandleClose(link *linkpool.Link, failure outcome.Outcome) {
 	for _, l := range slices.Clone(r.open) {
-		r.HandleAbstention(link, l.request.ID, failure)
+		if slices.Contains(l.unanswered, link) {
+			r.HandleAbstention(link, l.request.ID, failure)
+		}
 	}
 }
 
