@@ -70,3 +70,10 @@ Both together, in three alternating runs without IFMA. The host withheld 0.2 to 
 | 22,000 | 7.3, 6.5, 6.9; none | 7.9, 6.5, 6.3; none |
 | 56,000 | 296, 195, 196; none | 48, 54, 36; none |
 | 62,000 | 2,000, 2,000, 1,077; 960 to 2,989 | 233, 230, 98; none |
+
+A free list now also prefetches its next value, and the admission queue's keys have no padding to hash around. Their gain was not isolated: the host withheld 5 to 15% of the CPU time in five of six runs.
+The sixth had both, and sustained 67,000 a second at a p99 of 190 ms, while the etcd peer decided 36,900 of 42,000.
+
+With IFMA, on four shared CPUs for the servers and four for the load, `cmd/compare` found 30,800, 30,200 and 25,500 a second, against the peer's 11,500, 12,700 and 13,500.
+
+**Twice the peer's rate without IFMA, and three times with it, are missed.** Without IFMA the limit is still the one loop. Its largest remaining parts are reading and decrypting, and the second pass of a re-check.

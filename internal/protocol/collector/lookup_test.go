@@ -245,7 +245,11 @@ func TestOverduePageSparesTheLookupsOfItsEpochs(t *testing.T) {
 
 func TestLookupTargetsAreListedOnlyAfterAChange(t *testing.T) {
 	h := newConnectedHarness(t)
-	require.Equal(t, "the allocations of ListLookupTargets", testing.AllocsPerRun(10, func() { h.Directory.ListLookupTargets() }), 0)
+	unchanged := []clientwire.Node{h.Directory.GetNode(0)}
+	require.Equal(t, "the allocations after a report without a change", testing.AllocsPerRun(10, func() {
+		h.Directory.SetNodes(h.Directory.GetAddressBookVersion(0), unchanged)
+		h.Directory.ListLookupTargets()
+	}), 0)
 	h.Directory.SetReloadedSeeds([]string{"added:1"})
 	_, seeds := h.Directory.ListLookupTargets()
 	require.Equal(t, "the seeds after a reload", seeds, []string{"added:1"})

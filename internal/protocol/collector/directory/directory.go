@@ -102,6 +102,7 @@ func (d *Directory) SetNodes(addressBookVersion uint64, nodes []clientwire.Node)
 func (d *Directory) SetReportedNodes(origin Origin, addressBookVersion uint64, nodes []clientwire.Node) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.fallbacks = nil
 	addresses := make([]clientwire.Node, len(nodes))
 	for index, node := range nodes {
 		known := d.nodes[node.ID]

@@ -95,6 +95,7 @@ func (d *Directory) dropOrphanedRevocations(r report, node clientwire.Node) {
 	previous := known.MinKeyGeneration
 	if known.updateMinKeyGeneration(); known.MinKeyGeneration != previous {
 		known.setAddress(r, node.Endpoint, "")
+		d.fallbacks = nil
 	}
 	d.nodes[node.ID] = known
 }
@@ -146,15 +147,14 @@ func (d *Directory) MarkReached(node topology.NodeID) {
 
 // joinNodes requires the mutex. If r follows a failure, nodes must be empty or the whole address book.
 func (d *Directory) joinNodes(r report, nodes []clientwire.Node) {
-	if len(nodes) == 0 {
-		return
-	}
-	d.fallbacks = nil
 	hasNewList := false
 	for _, reported := range nodes {
 		known := d.nodes[reported.ID]
-		wasListed := known.Endpoint != ""
+		before, wasListed := known, known.Endpoint != ""
 		known.joinNode(r, reported)
+		if known.Node != before.Node || known.previousEndpoint != before.previousEndpoint || known.MinKeyGeneration.IsRetired() {
+			d.fallbacks = nil
+		}
 		d.nodes[reported.ID], hasNewList = known, hasNewList || wasListed != (known.Endpoint != "")
 		if known.MinKeyGeneration.IsRetired() {
 			d.retiredEndpoints[reported.Endpoint] = reported.ID
@@ -165,7 +165,7 @@ func (d *Directory) joinNodes(r report, nodes []clientwire.Node) {
 		d.dropOrphanedRevocations(r, reported)
 		hasNewList = hasNewList || wasListed != (d.nodes[reported.ID].Endpoint != "")
 	}
-	if r.followsFailure {
+	if r.followsFailure && len(nodes) > 0 {
 		isReported := make(map[topology.NodeID]bool, len(nodes))
 		for _, reported := range nodes {
 			isReported[reported.ID] = true
@@ -178,7 +178,7 @@ func (d *Directory) joinNodes(r report, nodes []clientwire.Node) {
 		}
 	}
 	if hasNewList {
-		d.nodeIDs = nil // readers may still hold the previous list
+		d.nodeIDs, d.fallbacks = nil, nil // readers may still hold the previous list
 		for id, known := range d.nodes {
 			if known.Endpoint != "" {
 				d.nodeIDs = append(d.nodeIDs, id)
