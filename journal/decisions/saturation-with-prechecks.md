@@ -71,8 +71,8 @@ Both together, in three alternating runs without IFMA. The host withheld 0.2 to 
 | 56,000 | 296, 195, 196; none | 48, 54, 36; none |
 | 62,000 | 2,000, 2,000, 1,077; 960 to 2,989 | 233, 230, 98; none |
 
-A free list now also prefetches its next value, and the admission queue's keys have no padding to hash around. Their gain was not isolated: the host withheld 5 to 15% of the CPU time in five of six runs.
-The sixth had both, and sustained 67,000 a second at a p99 of 190 ms, while the etcd peer decided 36,900 of 42,000.
+Not kept: a free list that prefetches its next value, and admission keys without padding. The first would link assembly into the public packages, and neither gain was isolated, because the host withheld
+5 to 15% of the CPU time in five of six runs. The sixth had both, and sustained 67,000 a second at a p99 of 190 ms, while the etcd peer decided 36,900 of 42,000.
 
 With IFMA, on four shared CPUs for the servers and four for the load, `cmd/compare` found 30,800, 30,200 and 25,500 a second, against the peer's 11,500, 12,700 and 13,500.
 

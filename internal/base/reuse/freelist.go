@@ -3,8 +3,6 @@ package reuse
 import (
 	"slices"
 	"time"
-
-	"github.com/wilhaven/qcmesh/internal/base/prefetch"
 )
 
 const trimInterval = 2 * time.Second
@@ -27,9 +25,6 @@ func (l *FreeList[T]) Take() *T {
 	value := l.values[last]
 	l.values[last] = nil
 	l.values, l.unusedCount = l.values[:last], min(l.unusedCount, last)
-	if last > 0 {
-		prefetch.Value(l.values[last-1])
-	}
 	return value
 }
 

@@ -23,7 +23,8 @@ type Request struct {
 
 // Key identifies a decision key within one verifier.
 type Key struct {
-	Epoch, Round uint64
+	Epoch uint32
+	Round uint64
 }
 
 // Decision is what a Queue does with a request.
