@@ -95,6 +95,7 @@ func (d *Directory) dropOrphanedRevocations(r report, node clientwire.Node) {
 	previous := known.MinKeyGeneration
 	if known.updateMinKeyGeneration(); known.MinKeyGeneration != previous {
 		known.setAddress(r, node.Endpoint, "")
+		d.fallbacks = nil
 	}
 	d.nodes[node.ID] = known
 }
@@ -149,8 +150,11 @@ func (d *Directory) joinNodes(r report, nodes []clientwire.Node) {
 	hasNewList := false
 	for _, reported := range nodes {
 		known := d.nodes[reported.ID]
-		wasListed := known.Endpoint != ""
+		before, wasListed := known, known.Endpoint != ""
 		known.joinNode(r, reported)
+		if known.Node != before.Node || known.previousEndpoint != before.previousEndpoint || known.MinKeyGeneration.IsRetired() {
+			d.fallbacks = nil
+		}
 		d.nodes[reported.ID], hasNewList = known, hasNewList || wasListed != (known.Endpoint != "")
 		if known.MinKeyGeneration.IsRetired() {
 			d.retiredEndpoints[reported.Endpoint] = reported.ID
@@ -174,7 +178,7 @@ func (d *Directory) joinNodes(r report, nodes []clientwire.Node) {
 		}
 	}
 	if hasNewList {
-		d.nodeIDs = nil // readers may still hold the previous list
+		d.nodeIDs, d.fallbacks = nil, nil // readers may still hold the previous list
 		for id, known := range d.nodes {
 			if known.Endpoint != "" {
 				d.nodeIDs = append(d.nodeIDs, id)
