@@ -102,7 +102,7 @@ func (a *Manager) DescribeTopology(ctx context.Context) (*Topology, error) {
 func (a *Manager) describeGroup(id topology.GroupID, state *registry.State) Group {
 	group := Group{ID: id, State: GroupActive, Nodes: a.describeNodes(a.ListOwners(id))}
 	if state != nil {
-		usage := state.GetGroupUsage(id)
+		usage := state.Groups.GetUsage(id)
 		group.EpochCount, group.OpenEpochCount = int(usage.EpochCount), int(usage.OpenEpochCount)
 		group.UnprunedEpochCount = int(usage.UnprunedEpochCount)
 	}
@@ -113,7 +113,7 @@ func (a *Manager) describeGroup(id topology.GroupID, state *registry.State) Grou
 		group.State = GroupUnknown
 	case int(id) >= state.GroupCount():
 		group.State = GroupAdded
-	case state.IsDrained(id):
+	case state.Groups.IsDrained(id):
 		group.State = GroupDrained
 	}
 	return group
@@ -268,7 +268,7 @@ func (a *Manager) ReconcileAddressBook(ctx context.Context) ([]meshclient.Status
 	if isMerged {
 		return a.ReconcileAddressBook(ctx)
 	}
-	a.Mesh.IsAddressBookCurrent, a.Mesh.ReportedGenerations = a.isMeshVisible(statuses), a.JoinPossibleGenerations(statuses)
+	a.Mesh.Reports.IsAddressBookCurrent, a.Mesh.Reports.ReportedGenerations = a.isMeshVisible(statuses), a.JoinPossibleGenerations(statuses)
 	return statuses, cmp.Or(err, adoptionErr, ctx.Err())
 }
 

@@ -6,12 +6,13 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/base/pacing"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-// roundScan lists a fenced peer's highest rounds, from the newest epoch to the oldest.
+// roundScan lists a fenced peer's highest authentic rounds, from the newest epoch to the oldest.
 type roundScan struct {
 	// listedCount is the number of spaces, directly below the metadata, that the peer has listed.
 	listedCount uint32
@@ -25,25 +26,25 @@ type roundScan struct {
 func (s *roundScan) getFirstSpace() uint32 { return host.FirstMetadataSpace - s.listedCount }
 
 // driveRoundScans sends the requests that are due, and makes final the spaces that enough peers have listed.
-func (r *Replica) driveRoundScans() {
-	h, e := r.host, r.earlyKeys
-	if !r.IsVotingEarly() || e.firstSpace == 0 {
+func (g *KeyGate) driveRoundScans() {
+	h, e := g.host, g.earlyKeys
+	if !g.readiness.isVotingEarly() || e.firstSpace == 0 {
 		return
 	}
-	for slot := range r.recovery.GetUncopied().All() {
+	for slot := range g.recovery.GetUncopied().All() {
 		s := &e.scans[slot]
 		first := s.getFirstSpace()
-		if first < e.firstSpace && r.recovery.CanVoteAfterReading(e.selectListing(first)) {
+		if first < e.firstSpace && g.recovery.CanVoteAfterReading(e.selectListing(first)) {
 			e.firstSpace = first
 		}
 		if s.request == nil && first > 0 {
 			// A restore skips millions of epoch IDs, so the width doubles until a page is full.
 			top := min(first, h.Registry.EpochCount())
 			s.width = min(max(2*s.width, minRoundPageLength), host.FirstMetadataSpace/2)
-			s.request, s.resendAt = &wire.RoundScan{ID: h.NewRequestID(), Boot: r.fenceEnds[slot].Boot, First: top - min(top, s.width), Last: first - 1}, h.Now
+			s.request, s.resendAt = &wire.RoundScan{ID: h.NewRequestID(), Boot: g.fencedBoots[slot], First: top - min(top, s.width), Last: first - 1}, h.Now
 		}
 		if s.request != nil && h.IsDue(s.resendAt) {
-			s.resendAt = h.Now.Add(r.sources[slot].window.getResendInterval())
+			s.resendAt = h.Now.Add(g.copier.sources[slot].window.getResendInterval())
 			h.Send(h.GetOwner(h.Group, slot), s.request)
 		}
 	}
@@ -59,30 +60,59 @@ func (e *earlyKeys) selectListing(first uint32) (listing quorum.Slots) {
 	return listing
 }
 
-func (r *Replica) handleRoundScan(from host.Peer, slot int, m *wire.RoundScan) {
-	if m.Boot != r.boot || m.Last >= host.FirstMetadataSpace {
+// handleRoundScan finds the page's spaces off the event loop, their epochs on it, and then their bounds off it again.
+func (s *copyServer) handleRoundScan(from host.Peer, slot int, m *wire.RoundScan) {
+	h, openCount := s.host, &s.servedRoundScanCounts[slot]
+	if m.Boot != s.cursors.boot || m.Last >= host.FirstMetadataSpace || *openCount > 0 {
 		return
 	}
-	reply := &wire.RoundScanReply{CopyHeader: wire.CopyHeader{ID: m.ID}, First: m.First}
-	// Votes wait for this reply, so it does not queue behind the copies.
-	r.serveCopy(host.WorkDisk, from, &r.servedRoundScanCounts[slot], 1, reply, &reply.CopyHeader, func(*pacing.Pacer) error {
-		summaries, err := r.host.Store.ListRoundBounds(m.First, m.Last)
-		if len(summaries) > maxRoundPageLength {
-			summaries = summaries[len(summaries)-maxRoundPageLength:]
-			reply.First = summaries[0].Space
+	*openCount++
+	var spaces []storage.SpaceSummary
+	var err error
+	// Votes wait for the reply, so it does not queue behind the copies.
+	h.Environment.Offload(host.WorkDisk, func() { spaces, err = h.Store.ListSpaces(m.First, m.Last) }, func() {
+		*openCount--
+		reply := &wire.RoundScanReply{CopyHeader: wire.CopyHeader{ID: m.ID}, First: m.First}
+		if len(spaces) > maxRoundPageLength {
+			spaces = spaces[len(spaces)-maxRoundPageLength:]
+			reply.First = spaces[0].Space
 		}
-		for _, summary := range summaries {
-			reply.Highest = append(reply.Highest, storage.Key{Space: summary.Space, Round: summary.Highest})
-			for _, round := range summary.Outliers {
-				reply.Outliers = append(reply.Outliers, storage.Key{Space: summary.Space, Round: round})
+		epochs := make([]*registry.Epoch, len(spaces))
+		for index, summary := range spaces {
+			// A pruned epoch may have lost its members.
+			if epoch := h.Registry.FindEpochByID(summary.Space); epoch != nil && !epoch.IsPruned(summary.HighestRound) {
+				epochs[index] = epoch
 			}
 		}
-		return err
+		s.serveCopy(host.WorkDisk, from, openCount, 1, reply, &reply.CopyHeader, func(job *pacing.Pacer) error {
+			for index := 0; index < len(spaces) && err == nil; index++ {
+				err = s.listAuthenticRounds(reply, spaces[index].Space, epochs[index], job)
+			}
+			return err
+		})
 	})
 }
 
-func (r *Replica) handleRoundScanReply(slot int, m *wire.RoundScanReply) {
-	e := r.earlyKeys
+// listAuthenticRounds adds the bounds of space to reply. It runs off the event loop. Without an epoch, every value counts as a record.
+func (s *copyServer) listAuthenticRounds(reply *wire.RoundScanReply, space uint32, epoch *registry.Epoch, job *pacing.Pacer) error {
+	store := s.host.Store
+	visitRounds := func(visit func(uint64, bool) bool) error { return store.VisitRoundsDescending(space, visit) }
+	bounds, err := findRoundBounds(visitRounds, func(round uint64) (bool, error) {
+		job.PauseIfDue()
+		value, err := store.GetCopy(storage.Key{Space: space, Round: round})
+		return epoch == nil || !s.records.auditor.IsForgery(epoch, round, value), err
+	})
+	if bounds.hasRounds {
+		reply.Highest = append(reply.Highest, storage.Key{Space: space, Round: bounds.highest})
+	}
+	for _, round := range bounds.outliers {
+		reply.Outliers = append(reply.Outliers, storage.Key{Space: space, Round: round})
+	}
+	return err
+}
+
+func (g *KeyGate) handleRoundScanReply(slot int, m *wire.RoundScanReply) {
+	e := g.earlyKeys
 	if e == nil || e.scans[slot].request == nil || m.ID != e.scans[slot].request.ID {
 		return
 	}
@@ -97,7 +127,8 @@ func (r *Replica) handleRoundScanReply(slot int, m *wire.RoundScanReply) {
 		}
 	}
 	s := &e.scans[slot]
-	if s.listedCount, s.request = host.FirstMetadataSpace-m.First, nil; len(m.Highest) == maxRoundPageLength {
+	if m.First > s.request.First {
 		s.width = maxRoundPageLength / 2
 	}
+	s.listedCount, s.request = host.FirstMetadataSpace-m.First, nil
 }

@@ -82,7 +82,7 @@ func (v *Voter) buildPage(m *clientwire.Lookup) *clientwire.LookupReply {
 	}
 	reply.NextEpochID = reply.EpochCount
 	stripeCount := 0
-	for id, placement := range v.host.Registry.GetCurrentPlacements(m.FirstEpochID) {
+	for id, placement := range v.host.Registry.Epochs.GetCurrentPlacements(m.FirstEpochID) {
 		if stripeCount >= maxPageStripes || len(reply.Placements) == maxPagePlacements {
 			reply.NextEpochID = id
 			break
@@ -101,7 +101,9 @@ func getPlacement(epoch *registry.Epoch) clientwire.Placement {
 func ListKnownNodes(log *registrylog.Log, ids []topology.NodeID) (nodes []clientwire.Node) {
 	for _, id := range ids {
 		if address := log.Members.GetAddressBook().Find(id); address != nil {
-			nodes = append(nodes, clientwire.Node{ID: id, Endpoint: address.API, MinKeyGeneration: log.Members.GetBookKeys(id).MinGeneration})
+			nodes = append(nodes, clientwire.Node{
+				ID: id, Endpoint: address.API, MinKeyGeneration: log.Members.GetBookKeys(id).MinGeneration, Site: topology.HashSiteName(address.Site),
+			})
 		}
 	}
 	return nodes

@@ -30,13 +30,13 @@ func init() {
 			{"protocol/replica/merge.go", "r.auditor.Authenticate(m.Key, stored, m.Statements)", "&stored.Record"},
 		}},
 		mutant{"precheck: a read of an unauthenticated record", []edit{
-			{"protocol/replica/loader.go", "done(r.auditor.Authenticate(key, stored))", "done(&stored.Record)"},
+			{"protocol/replica/recordstore.go", "done(s.auditor.Authenticate(key, stored))", "done(&stored.Record)"},
 		}},
 		mutant{"precheck: copies joined without authentication", []edit{
-			{"protocol/replica/merge.go", "r.authenticateBoth(key, own, copied)", ""},
+			{"protocol/replica/joiner.go", "j.records.authenticateBoth(key, own, copied)", ""},
 		}},
 		mutant{"precheck: unverified signers as grounds for a dispute", []edit{
-			{"protocol/replica/unverified.go", "own.Record.Join(&copied.Record)", "r.joinAndSaveDisputes(epoch, key, &own.Record, &copied.Record)"},
+			{"protocol/replica/joiner.go", "own.Record.Join(&copied.Record)", "j.disputes.joinAndSaveDisputes(epoch, key, &own.Record, &copied.Record)"},
 		}},
 		mutant{"precheck: a check for another mesh", []edit{
 			{"protocol/voter/voter.go", "m.PrecheckedMesh == v.host.Genesis.Anchor.Mesh", `m.PrecheckedMesh != ""`},
@@ -51,19 +51,25 @@ func init() {
 		mutant{"precheck: a forger that a restart forgets", []edit{
 			{"protocol/precheck/forgers.go", "l.byClient[loaded.client] = loaded", ""},
 		}},
+		mutant{"precheck: an unverified record that does not count as the highest round", []edit{
+			{"protocol/precheck/precheck.go", "return !claims[0].IsAuthentic", "return true"},
+		}},
+		mutant{"precheck: a forgery that hides the rounds below it", []edit{
+			{"protocol/replica/roundbounds.go", "return err == nil", "return false"},
+		}},
 		mutant{"precheck: an epoch that is dated only once", []edit{
-			{"protocol/precheck/precheck.go", "clear(a.checkedRounds)", ""},
+			{"protocol/precheck/precheck.go", "clear(a.datedEpochs)", ""},
 		}},
 		mutant{"precheck: a verified copy that replaces no unverified record", []edit{
-			{"protocol/replica/merge.go", "isChanged || wasUnverified && ", "isChanged || false && wasUnverified && "},
+			{"protocol/replica/joiner.go", "isChanged || wasUnverified && ", "isChanged || false && wasUnverified && "},
 		}},
 	)
 	progressMutants = append(progressMutants,
 		mutant{"precheck: a forged orphan as a sample of its epoch", []edit{
 			{"protocol/registrylog/salvage.go", " && !orphan.IsUnverified && ", " && "},
 		}},
-		mutant{"precheck: an unchecked round of any size", []edit{
-			{"protocol/precheck/precheck.go", "case round > checkedRound && ", "case false && round > checkedRound && "},
+		mutant{"precheck: a forgery that counts as the highest round", []edit{
+			{"protocol/precheck/precheck.go", "return !claims[0].IsAuthentic", "return false"},
 		}},
 		mutant{"precheck: a sample that is stored as verified", []edit{
 			{"protocol/precheck/precheck.go", "== 0:\n\t\treturn Sample", "== 0:\n\t\treturn Verify"},
