@@ -82,6 +82,7 @@ func TestOwnersCheckFewPrecheckedCertificatesAndCopyNone(t *testing.T) {
 	runScenario(t, 6, 1, func(s *scenario) {
 		const certificateCount = 50
 		client, fetchCount, submitted := s.addPrecheckingService(), 0, certificateX
+		intervals := s.listIntervals()
 		s.dateEpoch()
 		s.runFor(longWait)
 		s.network.onSend = func(p *packet) {
@@ -89,7 +90,6 @@ func TestOwnersCheckFewPrecheckedCertificatesAndCopyNone(t *testing.T) {
 				fetchCount++
 			}
 		}
-		intervals := s.listIntervals()
 		for range certificateCount {
 			submitted = s.moveToUnusedRound(submitted)
 			s.requireReason(client.submit(submitted), certificate.ReasonQuorumMet)
@@ -230,6 +230,9 @@ func TestPrecheckForAnotherMeshIsIgnored(t *testing.T) {
 func TestForgeriesOnNewRoundsStopBeingStored(t *testing.T) {
 	runScenarioSeeds(t, 3, 1, 1, func(s *scenario) {
 		const maxForgeryCount = 25 * precheck.SampleDivisor // reached with a probability of 10^-11 per owner
+		// A restart draws a new clock, which must not be precheck.ForgerDuration ahead of this one.
+		restarted := s.nodes[0].getProcess()
+		restarted.clockBase = restarted.clockBase.Add(maxClockOffset)
 		forger, forgery := s.addForger(), forgeSubmission(certificateX)
 		s.dateEpoch()
 		isCaught := func(n *node) bool { return n.getProcess().verifier.Auditor.IsForger(forger.identity) }

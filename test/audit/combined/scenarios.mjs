@@ -14,6 +14,7 @@ export const SCENARIOS = [
   'revokeThenCutAllPower', 'cutPowerDuringRevocation', 'cutPowerOfBareMajority', 'cutPowerDuringRecovery',
   'freezeMajorityDuringRevocation', 'freezeOneAndKillTwo', 'freezeTwoThenKillTwo', 'fillMajorityDuringRevocation', 'fillTwoAndPauseTwo',
   'delayVotesAcrossRevocation', 'rollBackBehindPartition', 'cutOffMajority', 'revokeClientWithTickets', 'fillConnections',
+  'contradictEarlyVotesWithPausedSources', 'contradictEarlyVotesAfterPowerLoss',
   'overloadAndSwapMajority', 'overloadAndCutPower', 'overloadAndFreeze',
 ];
 const DESCRIPTOR_LIMIT = 400;
@@ -23,13 +24,8 @@ export class Scenarios {
     Object.assign(this, { mesh, faults, workload, revocations, random });
   }
 
-  createCertificate() {
-    const release = this.workload.createRelease();
-    return this.workload.signRelease(release, release.members.length);
-  }
-
   #sendToEach(services, callCount) {
-    return Promise.all(services.flatMap((service) => createArray(callCount, () => this.mesh.callMethod(service, 'Verify', { certificate: this.createCertificate() }))));
+    return Promise.all(services.flatMap((service) => createArray(callCount, () => this.mesh.callMethod(service, 'Verify', { certificate: this.workload.createCertificate() }))));
   }
 
   async #stopAndRollBack(nodes) {
@@ -230,6 +226,56 @@ export class Scenarios {
     });
   }
 
+  // Two owners miss acceptances and stay cut off from the last two, the sources. The other two lose those records and refill slowly.
+  // Once they vote early, interruptSources runs. Its sendConflicts submits second digests for the last keys of acceptReleases.
+  async #contradictEarlyVotes(group, interruptSources) {
+    const { mesh, workload } = this;
+    const [lagging, refilled, sources] = [group.slice(0, -4), group.slice(-4, -2), group.slice(-2)];
+    // The load does not use these committees, so no re-check repairs their keys, and no conflict quarantines their signers.
+    const lines = [];
+    const committees = createArray(12, () => workload.createCommittee(lines, createArray(3, () => workload.createSigner(lines, [])), 3));
+    for (const { committee } of lines) if (committee) committee.stripeCount = mesh.groups.length;
+    await mesh.applyRegistry(lines);
+    const releases = [];
+    const acceptReleases = () => Promise.all(committees.flatMap((committee) => createArray(mesh.groups.length, () => {
+      releases.push(workload.createRelease(committee));
+      return mesh.callMethod(mesh.gateway, 'Verify', { certificate: workload.signRelease(releases.at(-1), 3) });
+    })));
+    const sendConflicts = () => Promise.all(releases.slice(-committees.length * mesh.groups.length).map((release, index) => {
+      if (Math.floor(index / mesh.groups.length) % mesh.groups.length !== index % mesh.groups.length) return null; // One key per committee.
+      workload.contested.push(workload.signRelease(workload.changeDigest(release), 3));
+      return mesh.callMethod(mesh.gateway, 'Verify', { certificate: workload.contested.at(-1) });
+    }));
+    await mesh.network.runWhileSeparated(lagging, sources, async () => {
+      await mesh.network.runWhileThrottled(refilled, async () => {
+        await mesh.runWhilePartitioned([lagging], () => mesh.runWhileFiltered(lagging, ['dport'], 'reject with tcp reset', async () => {
+          await acceptReleases();
+          await mesh.stopNodes(refilled);
+        }));
+        await Promise.all(refilled.map((node) => this.faults.eraseDisk(node.dataDirectory)));
+        mesh.startNodes(refilled);
+        await Promise.all(refilled.map((node) => waitUntil(`${node.id} to vote early`, async () => (await mesh.callMethod(node, 'GetStatus', {})).response?.votesEarly)));
+        await interruptSources({ sources, refilled, acceptReleases, sendConflicts });
+      });
+    });
+  }
+
+  contradictEarlyVotesWithPausedSources(group) {
+    return this.#contradictEarlyVotes(group, ({ sources, sendConflicts }) => this.faults.runWhilePaused(sources, sendConflicts));
+  }
+
+  // The early votes themselves must survive a power loss during the refill.
+  contradictEarlyVotesAfterPowerLoss(group) {
+    return this.#contradictEarlyVotes(group, async ({ sources, refilled, acceptReleases, sendConflicts }) => {
+      await this.faults.runWhilePaused(sources, async () => {
+        await acceptReleases();
+        await this.mesh.cutPower(refilled);
+        this.mesh.startNodes(refilled);
+      });
+      await sendConflicts();
+    });
+  }
+
   async #issueIdentity() {
     const name = `service-${this.workload.idCount++}`;
     const directory = `${this.mesh.directory}/${name}`;
@@ -252,7 +298,7 @@ export class Scenarios {
     for (const nodes of [mesh.nodes.filter((node) => !group.slice(4).includes(node)), group.slice(4)]) {
       mesh.startNodes(nodes);
       for (let index = 0; index < 40; index++) {
-        calls.push(...relays.map((relay) => relay.sendCall('Verify', { certificate: this.createCertificate() })));
+        calls.push(...relays.map((relay) => relay.sendCall('Verify', { certificate: this.workload.createCertificate() })));
         await sleep(100);
       }
     }
