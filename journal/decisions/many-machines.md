@@ -77,3 +77,4 @@ until its timeout. A unit test shows that, and it is fixed. The summaries have n
 The question: with little steal time, do the fixes for congested paths and for held calls remove the two collapses and the timeouts? It also shows whether the hosts are quiet enough for the whole run.
 Further slices ask the same of each candidate fix, because one machine does not reproduce the collapses.
 A last rehearsal asks whether the procedure works with 600 verifiers and clients of 600 connections each, at a fortieth of the rate.
+A last slice checks the build of the whole run, and asks what one more restart costs while a site is lost.
