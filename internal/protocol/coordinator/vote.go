@@ -7,6 +7,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/base/prefetch"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/verdict"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
@@ -174,12 +175,13 @@ func (c *Coordinator) mergeOwnRecord(o *operation, stored *record.Stored) *wire.
 		}
 		return c.replica.MergeUnverified(o.epoch, c.buildOwnMerge(o), stored)
 	}
-	if o.treatment == precheck.Skip {
+	if o.treatment == precheck.Skip && !o.isVerifiedBy(stored) {
 		c.requeueOperation(o)
+		o.rememberUnverified(stored)
 		return nil
 	}
 	o.treatment = precheck.Verify // also for a later castVote
-	authentic := c.auditor.Authenticate(o.key, stored, o.statements)
+	authentic := c.auditor.Authenticate(o.key, stored, o.statements, o.authenticSet)
 	if !c.applyQuota(o, authentic) {
 		c.hold(o, certificate.ReasonOverloaded)
 		return nil
@@ -237,6 +239,11 @@ func (c *Coordinator) buildVote(o *operation, facts *verdict.Facts, decision ver
 func (c *Coordinator) sendDurableVotes() {
 	h, count := c.host, 0
 	for ; count < len(c.unsyncedVotes) && c.unsyncedVotes[count].position <= h.GetDurableEnd(); count++ {
+		if following := c.unsyncedVotes[count+1:]; len(following) >= 2 {
+			prefetch.Value(following[1].operation)
+			prefetch.Value(following[0].operation.Request)
+			prefetch.Slice(following[0].operation.vote.Signers)
+		}
 		switch o := c.unsyncedVotes[count].operation; {
 		case o.attempt.id != c.unsyncedVotes[count].id:
 		case h.Err() != nil || h.IsStopping():
