@@ -78,3 +78,4 @@ The question: with little steal time, do the fixes for congested paths and for h
 Further slices ask the same of each candidate fix, because one machine does not reproduce the collapses.
 A last rehearsal asks whether the procedure works with 600 verifiers and clients of 600 connections each, at a fortieth of the rate.
 A last slice checks the build of the whole run, and asks what one more restart costs while a site is lost.
+After the whole run, the question is whether one load machine of that run recovers from 20 s of congestion, before and after the fixes.
