@@ -72,10 +72,56 @@ host withheld so much that its latencies compare with nothing. One load machine 
 and needed 35 and 52 s to finish their recovery. The other four owners should have sufficed. But if one of them held a call as overloaded, the call waited for the handshakes instead of being repeated,
 until its timeout. A unit test shows that, and it is fixed. The summaries have no reasons for holds, so that it caused these timeouts is an inference, and no slice has run since.
 
-## A third slice
+## Five more slices
 
-The question: with little steal time, do the fixes for congested paths and for held calls remove the two collapses and the timeouts? It also shows whether the hosts are quiet enough for the whole run.
-Further slices ask the same of each candidate fix, because one machine does not reproduce the collapses.
-A last rehearsal asks whether the procedure works with 600 verifiers and clients of 600 connections each, at a fortieth of the rate.
-A last slice checks the build of the whole run, and asks what one more restart costs while a site is lost.
-After the whole run, the question is whether one load machine of that run recovers from 20 s of congestion, before and after the fixes.
+The questions: do the fixes remove the collapses, and which machines does the whole run need? One machine does not reproduce the collapses. Each slice ran for five minutes with 10,000 clients and
+3,000 certificates a second per group, a cut of 40 s and a power loss of 30 s or more. None had a violation.
+
+| Commit | Verifiers' machines; load machines | Steal on the verifiers' machines: mean (worst) | Timeouts | p99 ms: quietest phase; cut; return; no power; restart | Found |
+|---|---|---|--:|---|---|
+| c936f9a7 | 6 × 8 vCPUs with 5 each; 7 × 5 | 17% (32) | 27,825 | 38; timeout; 3,834; 508; timeout | Clients retransmit into the lost site, and 177,000 handshakes are abandoned at the restart. |
+| First [silent sites](silent-sites.md) | The same | 16% (23) | 121,526 | 70; timeout; timeout; 207; 356 | The restart is fixed. Early pings saturate one needed machine, and clients then replace their connections to it. |
+| f538ed55 | 15 × 3 with 2 each; 12 × 3 | 8% (46) | 112,297 | 43; timeout; timeout; timeout; 754 | Small machines cost 1,850 µs per certificate instead of 1,350. One slow machine caused the timeouts, in its two groups. |
+| Congested hosts | 6 × 8 with 4 each; 4 × 8 | 6% (10) | **0** | 31; 121; 58; 75; 147 | This became the ratio of the whole run. |
+| e29c8410 | The same | 16% (51) | 414 | 52; 942; 139; 393; 414 | A load machine with over 50% of steal had a p99 of seconds, and recovered. |
+
+In the last one, a further machine was killed and restarted while the site had no power. Its groups decided again within 4 s, p99 exceeded 1 s for about 9 s, and 44 calls timed out.
+
+A rehearsal then checked the procedure with 600 verifiers on nine machines, 250 clients and 7,500 certificates a second. It had no timeout, and the busiest group had 1.24 times the mean.
+Its first attempt sent nothing, because `--rollover-at` was given twice.
+
+**Not chosen: 128 stripes.** They spread one hot committee evenly over 100 groups, but every committee would then have keys in every group, and the restore of one group would seal all epochs.
+The default mix needs no more than 48, and a hot committee can have its own `stripeCount`.
+
+## The whole run missed the target
+
+At 3dad2661: 600 verifiers on 150 machines, and 10,000 clients in 420 shards on 105, all with 8 vCPUs and IFMA. It took 427 core-hours. The site was cut off from second 126 to 166, and had no power from 206 to 236.
+
+| Seconds | 0 | 20 | 50 | 90 | 120 | 140 | 200 | 290 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Acceptances a second, thousands | 242 | 198 | 172 | 145 | 155 | 108 | 134 | 126 |
+
+| | |
+|---|---|
+| Checked | 95 million requests of 409 shards, with no violation. One shard was not ready in time. Ten had not ended two minutes after the load, and their answers are unchecked. |
+| New certificates | 43.9 million accepted, and 43.7 million timed out. p99 is the timeout in every phase, and 92 s with the generators' lag. |
+| Conflict to stored evidence | 331 ms at the median in the first 50 s; 6 s and 254 s (p50, p99) over the run. The clients never saw 183 of the equivocators confirmed. These times include the collapsed clients' own delays. |
+| Verifiers | 39% of their machines' CPU time, 13% of steal, and at most 385 MiB. 20 machines lost over 30% in the first 50 s. |
+| The 42 load machines that never congested | About 5% of timeouts; p99 of 37 to about 150 ms in the two phases without a fault after second 180 |
+
+**What broke first was the tunnel of the load machines, in the warm-up.** It is one thread, and already took 90% of a CPU in the slices. With 150 peers instead of six, a load machine
+sent 100,000 segments a second for the same load, against 63,000. So there was no slack. 14 machines congested before the timed part; the host withheld a median of 37% from those, and 6% from the 42 that never did.
+
+**The product's fault is that such a machine did not recover.** 50 had congested by second 90, and 49 of them were still down at the end.
+
+1. TCP's retransmissions reached 30,000 to 70,000 a second. They continued through 10 s without any load.
+2. After about 25 s the clients replaced their stalled connections. The handshakes timed out and were repeated: the verifiers logged 5.9 million failed handshakes, and 10,000 of a machine's 57,000 connections were left.
+3. From the epoch roll on, those machines' clients used up to all eight CPUs, and sent almost nothing.
+
+**Wrong guesses.** That a slice with the same load per machine predicts the whole: the tunnel's cost grows with the number of peers. And that the rehearsal with 600 connections per client
+covered the clients: nothing congested in it. A throttled load machine during an epoch roll would have shown steps 2 and 3 for 5 core-hours.
+
+## One throttled load machine
+
+The question after the whole run: does one of its load machines recover from congestion, before and after the fixes? 96 clients send 2,857 certificates a second to 600 verifiers, and the machine is capped at
+60 Mbit/s, about half its need, for 30 s. At 3dad2661 and without a roll, 30% of the calls in that time were accepted, 22,000 connections were replaced, and p99 was normal 15 s after the cap's end.
