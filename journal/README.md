@@ -19,6 +19,9 @@ Decisions:
 - [Detecting wrong disks and rollbacks](decisions/rollback-detection.md)
 - [Stray copies and backups that a restore abandoned](decisions/stray-copies.md)
 - [Rollbacks that the mesh does not notice](decisions/undetectable-rollbacks.md)
+- [Early votes ignore forged rounds](decisions/authentic-round-bounds.md)
+- [Splitting `recovery.Recovery`](decisions/recovery-split.md)
+- [Detailed rules of recovery and storage](decisions/rules-of-recovery.md)
 
 Bugs:
 
@@ -111,6 +114,10 @@ Decisions:
 - [A client on a congested path](decisions/congested-paths.md)
 - [A gateway or a watch that cannot work says so](decisions/silent-clients.md)
 - [Why gRPC and JSON are slower than the Go client](decisions/stock-clients.md)
+- [The order of a client's backlog](decisions/backlog-order.md)
+- [Detailed rules of voting and flow control](decisions/rules-of-voting.md)
+- [A lost site, seen by a client of many groups](decisions/silent-sites.md)
+- [Stream windows without a write scheduler](decisions/stream-windows.md)
 
 Bugs:
 
@@ -143,6 +150,8 @@ Bugs:
 - [A read from a stalled device could block the event loop](bugs/stalled-read.md)
 - [`status` printed no report beside silent nodes](bugs/status-times-out-beside-silent-nodes.md)
 - [Framed input that no account held](bugs/uncharged-bytes.md)
+- [A busy owner never refused a forgery](bugs/busy-owner-holds-forgeries.md)
+- [A client could ask outdated verifiers again and again](bugs/refresh-draws-the-same-verifiers.md)
 
 ## Commands and the rest
 
@@ -163,6 +172,8 @@ Decisions:
 - [Review of the key changes and the signing history](decisions/review-of-key-changes.md)
 - [A recovery counts trusted owners](decisions/trusted-owners.md)
 - [Work that is not released](decisions/unreleased-work.md)
+- [Two guides, and one design page per state machine](decisions/manual-structure.md)
+- [Splitting the four largest remaining types](decisions/state-splits.md)
 
 Bugs:
 
@@ -186,6 +197,7 @@ Decisions:
 - [Verifying proofs off the event loop](decisions/proof-verification.md)
 - [One list for the statements without a record](decisions/statement-list.md)
 - [Proofs that are not in the registry log](decisions/unlogged-proofs.md)
+- [Who checks the unverified records of a listing](decisions/unverified-listings.md)
 
 Bugs:
 
@@ -236,6 +248,7 @@ Decisions:
 - [A gateway's address must be closed to other local users](decisions/gateway-local-users.md)
 - [The gateway](decisions/gateway.md)
 - [Metrics and readiness on the client's side](decisions/client-metrics.md)
+- [A library for the JSON of Verify](decisions/json-library.md)
 
 Bugs:
 
@@ -266,6 +279,7 @@ Decisions:
 - [Revoking a node](decisions/node-revocation.md)
 - [A revoked key stays revoked](decisions/revocation-quorum.md)
 - [TLS key type](decisions/tls-key-type.md)
+- [Detailed rules of the commands for keys, topology and restores](decisions/rules-of-operator-commands.md)
 
 Bugs:
 
@@ -346,6 +360,7 @@ Bugs:
 - [An unwritable `client/` blocked a node's revocation](bugs/unwritable-client-blocks-revocation.md)
 - [WatchEvidence ended with `internal` at a certificate's expiry](bugs/watch-at-certificate-expiry.md)
 - [`evidence watch` misses the move of all nodes (open)](bugs/watch-misses-move-of-all-nodes.md)
+- [Three liars in a grown group passed for a majority of five](bugs/three-liars-pass-for-five.md)
 
 ## Receipts
 
@@ -354,6 +369,7 @@ Decisions:
 - [A vote dated after its key's removal makes a receipt invalid](decisions/receipts-after-removal.md)
 - [Receipts](decisions/receipts.md)
 - [Approvers' signatures in receipts, and offline audits of the registry](decisions/offline-audits.md)
+- [Why a receipt doubles the CPU time](decisions/receipt-cost.md)
 
 Bugs:
 
@@ -375,6 +391,7 @@ Decisions:
 - [Revoking a signer or an ancestor](decisions/signer-revocation.md)
 - [Auditing revocations and combined faults](decisions/audit-of-combined-faults.md)
 - [Auditing liars, key rotations, growth and early votes](decisions/audit-of-liars-and-rotations.md)
+- [Detailed rules of the registry log and of retention](decisions/rules-of-the-registry-log.md)
 
 Bugs:
 
@@ -512,6 +529,7 @@ Bugs:
 - [Retention pruned live epochs](bugs/retention-wrong-ages.md)
 - [A salvage kept pruned ranges of another log](bugs/salvaged-pruned-ranges.md)
 - [`registry apply` pruned the only open epoch without `--yes`](bugs/unconfirmed-prune-of-open-epoch.md)
+- [After a retirement, no list of acceptances was complete](bugs/retired-group-is-undated.md)
 
 ## Signatures and signing
 
@@ -557,6 +575,9 @@ Decisions:
 - [The default stripe count](decisions/scaling.md)
 - [Transport, scheduling and the event loop](decisions/scheduling.md)
 - [Where the time goes](decisions/where-the-time-goes.md)
+- [Figures of earlier commits](decisions/figures-of-earlier-commits.md)
+- [Saturation with prechecks](decisions/saturation-with-prechecks.md)
+- [Verifiers that share a host](decisions/shared-hosts.md)
 
 Bugs:
 
@@ -581,6 +602,7 @@ Decisions:
 - [Storage commit path](decisions/storage-commit.md)
 - [Storage index](decisions/storage-index.md)
 - [Withholding the log tail of an earlier release](decisions/withheld-log-tail.md)
+- [Splitting `storage.Store`](decisions/store-split.md)
 
 Bugs:
 
@@ -626,6 +648,7 @@ Decisions:
 - [One identity's flood caused holds for another](decisions/strict-flood-test.md)
 - [Fault tests that were weakened, or kept faults apart](decisions/stricter-fault-tests.md)
 - [Checking direct votes](decisions/vote-review.md)
+- [The simulator runs the operator's commands](decisions/simulated-commands.md)
 
 Bugs:
 

@@ -82,7 +82,7 @@ The questions: do the fixes remove the collapses, and which machines does the wh
 | c936f9a7 | 6 × 8 vCPUs with 5 each; 7 × 5 | 17% (32) | 27,825 | 38; timeout; 3,834; 508; timeout | Clients retransmit into the lost site, and 177,000 handshakes are abandoned at the restart. |
 | First [silent sites](silent-sites.md) | The same | 16% (23) | 121,526 | 70; timeout; timeout; 207; 356 | The restart is fixed. Early pings saturate one needed machine, and clients then replace their connections to it. |
 | f538ed55 | 15 × 3 with 2 each; 12 × 3 | 8% (46) | 112,297 | 43; timeout; timeout; timeout; 754 | Small machines cost 1,850 µs per certificate instead of 1,350. One slow machine caused the timeouts, in its two groups. |
-| Congested hosts | 6 × 8 with 4 each; 4 × 8 | 6% (10) | **0** | 31; 121; 58; 75; 147 | This became the ratio of the whole run. |
+| 52c70078, with congested hosts | 6 × 8 with 4 each; 4 × 8 | 6% (10) | **0** | 31; 121; 58; 75; 147 | This became the ratio of the whole run. |
 | e29c8410 | The same | 16% (51) | 414 | 52; 942; 139; 393; 414 | A load machine with over 50% of steal had a p99 of seconds, and recovered. |
 
 In the last one, a further machine was killed and restarted while the site had no power. Its groups decided again within 4 s, p99 exceeded 1 s for about 9 s, and 44 calls timed out.
@@ -107,7 +107,7 @@ At 3dad2661: 600 verifiers on 150 machines, and 10,000 clients in 420 shards on 
 | New certificates | 43.9 million accepted, and 43.7 million timed out. p99 is the timeout in every phase, and 92 s with the generators' lag. |
 | Conflict to stored evidence | 331 ms at the median in the first 50 s; 6 s and 254 s (p50, p99) over the run. The clients never saw 183 of the equivocators confirmed. These times include the collapsed clients' own delays. |
 | Verifiers | 39% of their machines' CPU time, 13% of steal, and at most 385 MiB. 20 machines lost over 30% in the first 50 s. |
-| The 42 load machines that never congested | About 5% of timeouts; p99 of 37 to about 150 ms in the two phases without a fault after second 180 |
+| The 42 load machines that never congested | 5 to 9% of timeouts. In the two phases without a fault after second 180, the best 40% of all shards had a p99 of 37 to 147 ms. |
 
 **What broke first was the tunnel of the load machines, in the warm-up.** It is one thread, and already took 90% of a CPU in the slices. With 150 peers instead of six, a load machine
 sent 100,000 segments a second for the same load, against 63,000. So there was no slack. 14 machines congested before the timed part; the host withheld a median of 37% from those, and 6% from the 42 that never did.
