@@ -124,4 +124,4 @@ covered the clients: nothing congested in it. A throttled load machine during an
 ## One throttled load machine
 
 The question after the whole run: does one of its load machines recover from congestion, before and after the fixes? 96 clients send 2,857 certificates a second to 600 verifiers, and the machine is capped at
-60 Mbit/s, about half its need, for 30 s. At 3dad2661 and without a roll, 30% of the calls in that time were accepted, 22,000 connections were replaced, and p99 was normal 15 s after the cap's end.
+60 Mbit/s, about half its need, for 30 s. At 375fd053 and without a roll, 30% of the calls in that time were accepted, 22,000 connections were replaced, and p99 was normal 15 s after the cap's end.
