@@ -125,3 +125,13 @@ covered the clients: nothing congested in it. A throttled load machine during an
 
 The question after the whole run: does one of its load machines recover from congestion, before and after the fixes? 96 clients send 2,857 certificates a second to 600 verifiers, and the machine is capped at
 60 Mbit/s, about half its need, for 30 s. At 375fd053 and without a roll, 30% of the calls in that time were accepted, 22,000 connections were replaced, and p99 was normal 15 s after the cap's end.
+
+Two fixes followed: a bound on handshakes with a window across all groups, and lookups that share one probe. The old and the new clients then ran side by side on two machines, both capped for 50 s, with a roll in that time. One run:
+
+| Clients | Accepted during the cap | Retransmissions a second | Connections left of 57,000 | Timeouts after the cap | p99 is normal after, s |
+|---|--:|--:|--:|--:|--:|
+| 375fd053, with up to 36% steal | 16% | 57,000 to 72,000 | 32,000 | 2,226 | About 20 |
+| With both fixes, with up to 74% | 46% | 15,000 to 22,000 | 55,000 | 0 | About 12 |
+
+The old clients also recovered here, because the cap's end gave them slack, and their CPUs did not saturate. So this shows that the fixes shed the work of steps 1 and 2, but not that the whole run
+would now pass: its load machines would still have no slack. It was not repeated. A repetition needs twice the load machines, or a real network.
