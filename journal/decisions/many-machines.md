@@ -130,8 +130,8 @@ Two fixes followed: a bound on handshakes with a window across all groups, and l
 
 | Clients | Accepted during the cap | Retransmissions a second | Connections left of 57,000 | Timeouts after the cap | p99 is normal after, s |
 |---|--:|--:|--:|--:|--:|
-| 375fd053, with up to 36% steal | 16% | 57,000 to 72,000 | 32,000 | 2,226 | About 20 |
-| With both fixes, with up to 74% | 46% | 15,000 to 22,000 | 55,000 | 0 | About 12 |
+| 375fd053, with up to 22% steal | 16% | 57,000 to 72,000 | 32,000 | 2,226 | About 20 |
+| With both fixes, and up to 46% | 46% | 15,000 to 22,000 | 55,000 | 0 | About 12 |
 
 The old clients also recovered here, because the cap's end gave them slack, and their CPUs did not saturate. So this shows that the fixes shed the work of steps 1 and 2, but not that the whole run
 would now pass: its load machines would still have no slack. It was not repeated. A repetition needs twice the load machines, or a real network.
