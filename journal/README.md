@@ -118,6 +118,7 @@ Decisions:
 - [Detailed rules of voting and flow control](decisions/rules-of-voting.md)
 - [A lost site, seen by a client of many groups](decisions/silent-sites.md)
 - [Stream windows without a write scheduler](decisions/stream-windows.md)
+- [A client of many groups whose own path stalls](decisions/handshake-budget.md)
 
 Bugs:
 
@@ -152,6 +153,8 @@ Bugs:
 - [Framed input that no account held](bugs/uncharged-bytes.md)
 - [A busy owner never refused a forgery](bugs/busy-owner-holds-forgeries.md)
 - [A client could ask outdated verifiers again and again](bugs/refresh-draws-the-same-verifiers.md)
+- [A lagging owner made a pruned period look complete](bugs/lagging-owner-hides-a-pruned-release.md)
+- [Lookups took all CPU time of a client that could not reach the mesh](bugs/lookups-without-answers.md)
 
 ## Commands and the rest
 

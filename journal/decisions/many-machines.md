@@ -126,7 +126,7 @@ covered the clients: nothing congested in it. A throttled load machine during an
 The question after the whole run: does one of its load machines recover from congestion, before and after the fixes? 96 clients send 2,857 certificates a second to 600 verifiers, and the machine is capped at
 60 Mbit/s, about half its need, for 30 s. At 375fd053 and without a roll, 30% of the calls in that time were accepted, 22,000 connections were replaced, and p99 was normal 15 s after the cap's end.
 
-Two fixes followed: a bound on handshakes with a window across all groups, and lookups that share one probe. The old and the new clients then ran side by side on two machines, both capped for 50 s, with a roll in that time. One run:
+Two fixes followed: [a bound on handshakes with a window across all groups](handshake-budget.md), and [lookups that share one probe](../bugs/lookups-without-answers.md). The old and the new clients then ran side by side on two machines, both capped for 50 s, with a roll in that time. One run:
 
 | Clients | Accepted during the cap | Retransmissions a second | Connections left of 57,000 | Timeouts after the cap | p99 is normal after, s |
 |---|--:|--:|--:|--:|--:|
