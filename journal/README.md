@@ -153,7 +153,6 @@ Bugs:
 - [Framed input that no account held](bugs/uncharged-bytes.md)
 - [A busy owner never refused a forgery](bugs/busy-owner-holds-forgeries.md)
 - [A client could ask outdated verifiers again and again](bugs/refresh-draws-the-same-verifiers.md)
-- [A lagging owner made a pruned period look complete](bugs/lagging-owner-hides-a-pruned-release.md)
 - [Lookups took all CPU time of a client that could not reach the mesh](bugs/lookups-without-answers.md)
 
 ## Commands and the rest
@@ -533,6 +532,7 @@ Bugs:
 - [A salvage kept pruned ranges of another log](bugs/salvaged-pruned-ranges.md)
 - [`registry apply` pruned the only open epoch without `--yes`](bugs/unconfirmed-prune-of-open-epoch.md)
 - [After a retirement, no list of acceptances was complete](bugs/retired-group-is-undated.md)
+- [A lagging owner made a pruned period look complete](bugs/lagging-owner-hides-a-pruned-release.md)
 
 ## Signatures and signing
 
