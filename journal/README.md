@@ -652,6 +652,7 @@ Decisions:
 - [Fault tests that were weakened, or kept faults apart](decisions/stricter-fault-tests.md)
 - [Checking direct votes](decisions/vote-review.md)
 - [The simulator runs the operator's commands](decisions/simulated-commands.md)
+- [What the fourth release reached, missed and did not try](decisions/state-of-the-goals.md)
 
 Bugs:
 
