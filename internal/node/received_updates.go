@@ -11,9 +11,13 @@ import (
 	"path/filepath"
 	"slices"
 
+	"connectrpc.com/connect"
+
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node/anchordirectory"
 	"github.com/wilhaven/qcmesh/internal/node/config"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -57,20 +61,38 @@ func (s *server) saveReceivedOrder(order *registry.RestoreOrder) error {
 	return saveReceivedFile(s.config, fmt.Sprintf(receivedOrderFormat, order.ID, order.MinIncarnation), nil)
 }
 
-// findReceivedFiles returns the path of each file by its name. With an error, it returns those of the other directories.
-func (s *server) findReceivedFiles() (map[string]string, error) {
+// findReceivedFiles returns the path of each file by its name, for the node's own directories and for
+// otherAnchorDirectories. With an error, it returns those of the other directories.
+func (s *server) findReceivedFiles(otherAnchorDirectories ...string) (map[string]string, error) {
 	paths := make(map[string]string)
 	var failures []error
-	for _, directory := range append(s.config.ListEarlierReceivedUpdatesDirectories(), s.config.GetReceivedUpdatesDirectory()) {
+	directories := append(s.config.ListEarlierReceivedUpdatesDirectories(), s.config.GetReceivedUpdatesDirectory())
+	for _, directory := range otherAnchorDirectories {
+		directories = append(directories, filepath.Join(directory, config.ReceivedUpdatesDirectory))
+	}
+	for _, directory := range directories {
 		files, err := os.ReadDir(directory)
 		if !errors.Is(err, fs.ErrNotExist) {
 			failures = append(failures, err)
 		}
 		for _, file := range files {
-			paths[file.Name()] = filepath.Join(directory, file.Name())
+			// A name determines its content, but a crash can leave an entry's file partial.
+			path := filepath.Join(directory, file.Name())
+			if other, isListed := paths[file.Name()]; !isListed || getFileSize(path) > getFileSize(other) {
+				paths[file.Name()] = path
+			}
 		}
 	}
 	return paths, errors.Join(failures...)
+}
+
+// getFileSize returns -1 for a file that cannot be examined.
+func getFileSize(path string) int64 {
+	info, err := os.Stat(path)
+	if err != nil {
+		return -1
+	}
+	return info.Size()
 }
 
 // parseEntryName returns an entry without its content, or nil for another kind of file.
@@ -88,7 +110,11 @@ func (s *server) ListReceivedUpdates(ctx context.Context, request *qcmeshv1.List
 		return nil, err
 	}
 	page := new(qcmeshv1.ListReceivedUpdatesResponse)
-	paths, err := s.findReceivedFiles()
+	related, err := anchordirectory.ListRelated(s.config)
+	if err != nil && s.config.GetGroup() == topology.RegistryGroup { // The other groups keep only orders.
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	paths, err := s.findReceivedFiles(related...)
 	if err != nil {
 		page.ReadErrors = append(page.ReadErrors, err.Error())
 	}

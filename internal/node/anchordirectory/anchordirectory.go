@@ -5,7 +5,8 @@
 //
 //  1. Write the file "moving", which names the source, to the target.
 //  2. Copy the content.
-//  3. Write the file "moved".
+//  3. Write the file "moved" to the target, and "moved-to", which names the target, to the source.
+//     A machine that returns to an image has the old setting, and a restore then follows that file.
 //  4. Remove the copied files from the source. An old journal there would match an old backup of data/.
 //  5. Remove "moving".
 //
@@ -28,8 +29,9 @@ import (
 )
 
 const (
-	movingFile = "moving"
-	movedFile  = "moved"
+	movingFile  = "moving"
+	movedFile   = "moved"
+	movedToFile = "moved-to"
 )
 
 // Prepare makes node.GetAnchorDirectory() usable. No other process of the node may run.

@@ -169,9 +169,9 @@ func TestTargetInsideTheSourceKeepsTheContent(t *testing.T) {
 	node.DeclaredDirectory = source
 	require.NoError(t, Prepare(node))
 	requireContent(t, node.GetAnchorDirectory())
-	entries, err := os.ReadDir(source)
+	names, err := fs.Glob(os.DirFS(source), "*")
 	require.NoError(t, err)
-	require.Equal(t, "count of the source's entries", len(entries), 1)
+	require.Equal(t, "entries of the source", names, []string{movedToFile, "node-0"})
 }
 
 // An anchor directory may be the node's own directory, or may have the anchor file of an earlier release.

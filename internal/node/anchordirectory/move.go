@@ -38,6 +38,11 @@ func moveContent(source, target string) error {
 	if err := atomicfile.WriteDurably(filepath.Join(target, movedFile), nil); err != nil {
 		return err
 	}
+	if len(paths) > 0 { // Otherwise an interrupted attempt has saved it, or source is target.
+		if err := saveMovePointer(source, target); err != nil {
+			return err
+		}
+	}
 	if err := removeFiles(source, paths); err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/journal"
 	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
@@ -52,6 +53,22 @@ func (a *Restorer) collectReceivedFiles(ctx context.Context, statuses []meshclie
 		}
 	}
 	return r, nil
+}
+
+// checkAnchorsDeclared fails if a registry owner runs without the anchorDirectory that the copy of its config.json names.
+// Its machine may be from an image that predates the declaration, and nothing on it then leads to the newer received updates.
+func (a *Restorer) checkAnchorsDeclared(statuses []meshclient.StatusReply) error {
+	for _, owner := range a.ListOwners(topology.RegistryGroup) {
+		if status := meshclient.FindStatus(statuses, owner); status.Err != nil || status.Response.AnchorDeclared {
+			continue
+		}
+		var settings config.NodeSettings
+		if directory := config.GetNodeDirectory(a.Mesh.Directory, owner); config.ReadSettings(directory, &settings) == nil && settings.AnchorDirectory != "" {
+			return fmt.Errorf("%s runs without the anchorDirectory %q, which may have the only copy of a proof; set it in the node's %s and restart the node, "+
+				"or remove it from the copy in %s if the node has never had it", owner, settings.AnchorDirectory, config.SettingsFile, directory)
+		}
+	}
+	return nil
 }
 
 // checkProofsLogged fails if the log in state has lost a proof since the registry group's last restore.
