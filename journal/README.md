@@ -25,6 +25,7 @@ Decisions:
 
 Bugs:
 
+- [The product made the operator's statements](bugs/product-makes-the-operators-statements.md)
 - [An owner that stayed active confirmed a client's lost votes](bugs/active-owner-confirms-lost-votes.md)
 - [A replacement that had used anchorPath was checked again](bugs/active-replacement-checks-anchor-path-again.md)
 - [A false `resume` gave a second digest while the group's witnesses ran](bugs/added-witnesses-are-not-heard.md)

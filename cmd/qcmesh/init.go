@@ -60,7 +60,7 @@ func (f *initFlags) initMesh(command *cobra.Command, directory string) (err erro
 		return err
 	}
 	warnings := mesh.ListPlacementWarnings()
-	if f.hostsPath != "" && options.AnchorDirectory == "" {
+	if options.AnchorDirectory == "" {
 		warnings = append(warnings, "without --anchor-directory the anchors are undeclared: "+meshclient.UndeclaredAnchorAdvice)
 	}
 	if f.hostsPath != "" {

@@ -30,12 +30,7 @@ func newResumeCommand(global *globalOptions) *cobra.Command {
 			return err
 		}
 		result, err := restore.New(membership.New(mesh)).Resume(ctx, groups, func(plan *restore.Resumption) error {
-			printProgress("Groups %v wait, with %s.", plan.Groups, strings.Join(plan.Nodes, ", "))
-			if *isConfirmed {
-				return nil
-			}
-			printProgress("If one of those machines was rolled back, or a copy of it may start, or you do not know, run `qcmesh restore` instead.")
-			return askQuestion(ctx, "State that none was rolled back, and that no copy will start?", false)
+			return confirmResumption(ctx, plan, *isConfirmed)
 		})
 		if err != nil {
 			return err
@@ -48,4 +43,14 @@ func newResumeCommand(global *globalOptions) *cobra.Command {
 			}
 		})
 	})
+}
+
+// confirmResumption prints plan, and asks for the operator's statement unless isConfirmed.
+func confirmResumption(ctx context.Context, plan *restore.Resumption, isConfirmed bool) error {
+	printProgress("Groups %v wait, with %s.", plan.Groups, strings.Join(plan.Nodes, ", "))
+	if isConfirmed {
+		return nil
+	}
+	printProgress("If one of those machines was rolled back, or a copy of it may start, or you do not know, run `qcmesh restore` instead.")
+	return askQuestion(ctx, "State that none was rolled back, and that no copy will start?", false)
 }

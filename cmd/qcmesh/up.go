@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"al.essio.dev/pkg/shellescape"
@@ -17,8 +19,16 @@ import (
 	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/membership"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/restore"
 	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
+)
+
+// The delay between two polls for groups that wait for `qcmesh resume` doubles, because each asks every node.
+const (
+	minResumePollDelay = 250 * time.Millisecond
+	maxResumePollDelay = 4 * time.Second
 )
 
 type upOptions struct {
@@ -27,6 +37,10 @@ type upOptions struct {
 	hostName    string
 	idTexts     []string
 	withExample bool
+	// hasCreatedMesh means that this process has written the mesh directory, so no node has run before.
+	hasCreatedMesh bool
+	// isAsking keeps the reports of a slow start from displacing a question.
+	isAsking atomic.Bool
 }
 
 func newUpCommand(global *globalOptions) *cobra.Command {
@@ -35,7 +49,7 @@ func newUpCommand(global *globalOptions) *cobra.Command {
 		Use:   "up",
 		Short: "Create a mesh if needed, and run its nodes until interrupted",
 		Long: "Create a mesh if needed, and run each node as its own process until SIGINT or SIGTERM.\n" +
-			"A node that exits is reported and is not restarted.",
+			"A node that exits is reported and is not restarted. If the nodes wait for `qcmesh resume`, its question is asked on a terminal.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			ids, err := options.prepareNodes(command)
@@ -70,6 +84,7 @@ func (o *upOptions) prepareNodes(command *cobra.Command) ([]topology.NodeID, err
 		if err := o.init.initMesh(command, o.directory); err != nil {
 			return nil, err
 		}
+		o.hasCreatedMesh = true
 	}
 	if len(ids) == 0 {
 		ids, err = meshdirectory.ListNodes(o.directory, o.hostName)
@@ -99,12 +114,8 @@ func (o *upOptions) prepareNodes(command *cobra.Command) ([]topology.NodeID, err
 				flag.Value, o.directory, config.DeclaredDirectory)
 		}
 	}
-	isDeclared, err := meshdirectory.DeclareLoopbackAnchors(o.directory)
-	if isDeclared {
-		printProgress("Declared the anchors in %s. Never restore that directory from a backup.", filepath.Join(o.directory, "anchors"))
-	}
 	slices.Sort(ids)
-	return slices.Compact(ids), err
+	return slices.Compact(ids), nil
 }
 
 func (o *upOptions) runNodes(ctx context.Context, ids []topology.NodeID) error {
@@ -120,10 +131,15 @@ func (o *upOptions) runNodes(ctx context.Context, ids []topology.NodeID) error {
 	}
 	logDirectory := filepath.Dir(supervisor.GetLogPath(o.directory, ids[0]))
 	printProgress("Started %d nodes. Logs are in %s.", len(ids), logDirectory)
-	stopVouching := o.startVouching(ctx)
-	defer stopVouching()
-	return nodes.Monitor(ctx, printProgress, func(readyCount int) error {
-		stopVouching()
+	stopStatements := o.startStatements(ctx)
+	defer stopStatements()
+	report := func(err error) {
+		if !o.isAsking.Load() || !errors.Is(err, supervisor.ErrStillWaiting) {
+			printProgress("%v", err)
+		}
+	}
+	return nodes.Monitor(ctx, report, func(readyCount int) error {
+		stopStatements()
 		result := struct {
 			NodeCount  int            `json:"nodeCount"`
 			ReadyCount int            `json:"readyCount"`
@@ -148,17 +164,66 @@ func (o *upOptions) runNodes(ctx context.Context, ids []topology.NodeID) error {
 	})
 }
 
-// startVouching does nothing without the authority's key, as on a verifier's host.
-func (o *upOptions) startVouching(ctx context.Context) (stop func()) {
+// startStatements vouches for the first start of a mesh that this process has created, and leaves every other statement
+// to the operator. It does nothing without the authority's key, as on a verifier's host.
+func (o *upOptions) startStatements(ctx context.Context) (stop func()) {
 	mesh, err := admin.Open(o.directory)
 	if err != nil {
 		return func() {}
 	}
-	mesh.ReportProgress = printProgress
-	stopVouching := mesh.StartVouchingForUpgrade(ctx)
-	return func() {
-		stopVouching()
+	mesh.ReportProgress = func(string, ...any) {} // The supervisor reports what the nodes wait for.
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	if o.hasCreatedMesh {
+		stopVouching := mesh.StartVouching(ctx)
+		group.Go(func() {
+			<-ctx.Done()
+			stopVouching()
+		})
+	}
+	group.Go(func() { o.offerResume(ctx, mesh.WithVolatileAddressBook()) })
+	return sync.OnceFunc(func() {
+		cancel()
+		group.Wait()
 		_ = mesh.Close()
+	})
+}
+
+// offerResume asks the question of `qcmesh resume` once a group waits for it. Without a terminal or a yes, it names that command.
+func (o *upOptions) offerResume(ctx context.Context, mesh *admin.Admin) {
+	for delay := minResumePollDelay; ; delay = min(2*delay, maxResumePollDelay) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(delay):
+		}
+		var waiting []topology.GroupID
+		for owners := range slices.Chunk(mesh.FetchStatuses(ctx, mesh.ListNodes()), mesh.Layout.Replicas) {
+			if group := mesh.SummarizeGroup(owners); group.NeedsResume {
+				waiting = append(waiting, group.ID)
+			}
+		}
+		if len(waiting) == 0 {
+			continue
+		}
+		// Resume waits for the groups that it is given, and `up` may run only some.
+		var groups []topology.GroupID
+		if o.hostName != "" || len(o.idTexts) > 0 {
+			groups = waiting
+		}
+		_, err := restore.New(membership.New(mesh)).Resume(ctx, groups, func(plan *restore.Resumption) error {
+			o.isAsking.Store(true)
+			defer o.isAsking.Store(false)
+			return confirmResumption(ctx, plan, false)
+		})
+		if err == nil || ctx.Err() != nil {
+			continue
+		}
+		if !errors.Is(err, errNoTerminal) && !errors.Is(err, errNotConfirmed) {
+			printProgress("%v", err)
+		}
+		printProgress("The nodes keep waiting. If no machine was rolled back or copied, run in another terminal: %s", formatCommand(o.directory, "resume"))
+		return
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -25,30 +26,44 @@ func writeCommitteeFile(t *testing.T, committee *demo.Committee) string {
 	return meshtest.WriteFile(t, "registry.jsonl", formatRegistryFile(t, committee.BuildUpdate()))
 }
 
-func TestUpStartsANewGroupWithoutItsWitnesses(t *testing.T) {
+func TestFirstUpStartsANewGroupWithoutItsWitnesses(t *testing.T) {
+	t.Parallel()
+	ports, err := supervisor.ReservePorts(12)
+	meshtest.RequireNoError(t, err)
+	t.Cleanup(ports.Release)
+	up := startUp(t, t.TempDir(), "--json", "--nodes", "12", "--base-port", fmt.Sprint(ports.BasePort), "--id", "node-0,node-1,node-2,node-3,node-4,node-5")
+	meshtest.RequireEqual(t, "ready node count", len(up.readPIDs(t)), 6)
+}
+
+// A directory that `up` has not just created may be a copy from before the group's earlier run.
+func TestLaterUpLeavesANewGroupToItsWitnesses(t *testing.T) {
 	t.Parallel()
 	mesh := createUndeclaredMesh(t, 12, 0)
 	up := startUp(t, mesh.Directory, "--json", "--id", "node-0,node-1,node-2,node-3,node-4,node-5")
+	readLinesUntil(t, up.stderr, "start the other groups")
+	meshtest.RequireEqual(t, "ready node count", countReadyNodes(t, mesh.Directory), 0)
+	meshtest.RequireNoError(t, mesh.Start(mesh.ListOwners(1)...))
 	meshtest.RequireEqual(t, "ready node count", len(up.readPIDs(t)), 6)
 }
 
 func TestFirstEpochWaitsForEveryNewGroup(t *testing.T) {
 	t.Parallel()
-	mesh, committee := createUndeclaredMesh(t, 12, 0), demo.NewCommittee(meshdirectory.DefaultMesh, "eur")
+	mesh, committee := createUndeclaredMesh(t, 24, 0), demo.NewCommittee(meshdirectory.DefaultMesh, "eur")
 	path := writeCommitteeFile(t, committee)
-	meshtest.RequireNoError(t, mesh.Start(mesh.ListOwners(0)...))
+	// Group 0 asks groups 1 and 3 before its first start.
+	meshtest.RequireNoError(t, mesh.Start(mesh.ListOwners(0, 1, 3)...))
 	meshtest.WaitUntil(t, func() error {
-		if output := mesh.RunCommand(exitError, "registry", "apply", "--timeout", "3s", path); !strings.Contains(output.Stderr, "group 1 must start") {
-			return fmt.Errorf("the command has not started group 0: %s", output.Stderr)
+		if output := mesh.RunCommand(exitError, "registry", "apply", "--timeout", "3s", path); !strings.Contains(output.Stderr, "must start before") {
+			return fmt.Errorf("group 0 has not started: %s", output.Stderr)
 		}
 		return nil
 	})
-	meshtest.RequireNoError(t, mesh.Start(mesh.ListOwners(1)...))
+	meshtest.RequireNoError(t, mesh.Start(mesh.ListOwners(2)...))
 	mesh.RunCommand(exitSuccess, "registry", "apply", path)
-	mesh.RequireReason(meshtest.SignFirst(committee, mesh.FindRound(committee, 1)), certificate.ReasonQuorumMet)
+	mesh.RequireReason(meshtest.SignFirst(committee, mesh.FindRound(committee, 2)), certificate.ReasonQuorumMet)
 }
 
-func TestActivationStartsAGroupWhoseWitnessesAreDown(t *testing.T) {
+func TestActivationWaitsForEveryAddedGroup(t *testing.T) {
 	t.Parallel()
 	mesh := createUndeclaredMesh(t, 6, 12)
 	mesh.StartNodes(mesh.ListOwners(0)...)
@@ -56,10 +71,7 @@ func TestActivationStartsAGroupWhoseWitnessesAreDown(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "topology", "add", "--nodes", "12").RequireText("declare no anchors")
 	mesh.RunCommand(exitSuccess, "resume").RequireText("No group waits")
 	meshtest.RequireNoError(t, mesh.Start(mesh.ListOwners(1)...))
-	meshtest.WaitUntil(t, func() error {
-		mesh.RunCommand(exitError, "topology", "activate", "--timeout", "3s")
-		return mesh.GetProcess(6).CheckReady(t.Context())
-	})
+	mesh.RunCommand(exitError, "topology", "activate", "--timeout", "3s").RequireText("every added node must be ready")
 	meshtest.RequireNoError(t, mesh.Start(mesh.ListOwners(2)...))
 	mesh.RunCommand(exitSuccess, "topology", "activate").RequireText("Activated groups [1 2]")
 }

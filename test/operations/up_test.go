@@ -3,6 +3,7 @@ package operations
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -14,10 +15,13 @@ import (
 	"syscall"
 	"testing"
 
+	"al.essio.dev/pkg/shellescape"
+
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 func reserveBasePort(t *testing.T) string {
@@ -83,6 +87,11 @@ func TestUpPrintsExampleCommandsThatWorkAcrossRestarts(t *testing.T) {
 	directory, basePort := filepath.Join(t.TempDir(), "user's $mesh"), reserveBasePort(t)
 	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGTERM} {
 		up := startUp(t, directory, "--base-port", basePort, "--mesh", "staging", "--example")
+		if signal == syscall.SIGTERM { // The directory may have been rolled back since the first run.
+			readLinesUntil(t, up.stderr, "run in another terminal")
+			meshtest.RequireEqual(t, "ready node count without a statement", countReadyNodes(t, directory), 0)
+			meshtest.RunCommand(t, exitSuccess, "resume", "--yes", "--directory", directory)
+		}
 		var script []string
 		for _, line := range readLinesUntil(t, up.stdout, "Use a new round") {
 			if strings.HasPrefix(line, "  ") {
@@ -102,6 +111,32 @@ func TestUpPrintsExampleCommandsThatWorkAcrossRestarts(t *testing.T) {
 	}
 	meshtest.RunCommand(t, exitError, "up", "--directory", directory, "--nodes", "10").RequireText("--nodes is 10", "has 6")
 	meshtest.RunCommand(t, exitError, "up", "--directory", directory, "--anchor-directory", t.TempDir()).RequireText("--anchor-directory is", "omit the flag")
+}
+
+func TestUpAsksForTheStatementOnATerminal(t *testing.T) {
+	t.Parallel()
+	require.Program(t, "script")
+	mesh := createUndeclaredMesh(t, 6, 0)
+	mesh.StartNodes(mesh.ListOwners(0)...)
+	mesh.StopAll()
+	for _, step := range []struct{ answer, expected string }{{"n", "The nodes keep waiting"}, {"y", "6 of 6 nodes are ready"}} {
+		commandLine := "exec " + shellescape.QuoteCommand([]string{mesh.Executable, "up", "--directory", mesh.Directory})
+		command := exec.CommandContext(meshtest.NewContext(t), "script", "--quiet", "--command", commandLine, "/dev/null")
+		stdin, err := command.StdinPipe()
+		meshtest.RequireNoError(t, err)
+		stdout, err := command.StdoutPipe()
+		meshtest.RequireNoError(t, err)
+		meshtest.RequireNoError(t, command.Start())
+		readLinesUntil(t, stdout, "If one of those machines was rolled back")
+		_, err = fmt.Fprintln(stdin, step.answer)
+		meshtest.RequireNoError(t, err)
+		readLinesUntil(t, stdout, step.expected)
+		meshtest.RequireEqual(t, "ready nodes after the answer "+step.answer, countReadyNodes(t, mesh.Directory) > 0, step.answer == "y")
+		_, err = fmt.Fprint(stdin, "\x03") // Ctrl-C
+		meshtest.RequireNoError(t, err)
+		_, err = io.Copy(io.Discard, stdout)
+		meshtest.RequireNoError(t, errors.Join(err, command.Wait()))
+	}
 }
 
 func TestUpSurvivesANodeAndItsNodesDieWithIt(t *testing.T) {

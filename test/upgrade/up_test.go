@@ -1,8 +1,11 @@
 package upgrade
 
 import (
+	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
@@ -10,21 +13,26 @@ import (
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
-// The first run starts one node, which stays unready, so the second continues an interrupted upgrade.
-func TestUpDeclaresAndResumesALoopbackMesh(t *testing.T) {
+// The directory may be a backup, so `up` neither declares its anchors nor resumes its nodes.
+func TestUpLeavesTheStatementsOfAnUpgradeToTheOperator(t *testing.T) {
 	runOnFixtures(t, []string{"mesh"}, func(t *testing.T, mesh *fixture) {
-		for _, arguments := range [][]string{{"--id", "node-0"}, nil, nil} {
-			up, err := supervisor.StartChild(exec.Command(mesh.Executable, append([]string{"up", "--directory", mesh.Directory}, arguments...)...))
-			meshtest.RequireNoError(t, err)
-			t.Cleanup(up.Stop)
-			if arguments != nil {
-				mesh.WaitForStatus(func(node meshclient.NodeStatus) bool { return node.AnchorDeclared }, 0)
-			} else {
-				mesh.WaitForStatus(func(node meshclient.NodeStatus) bool { return node.Ready && node.AnchorDeclared }, allNodes...)
-				mesh.requireReleasedFacts()
+		command := exec.Command(mesh.Executable, "up", "--directory", mesh.Directory)
+		stderr, err := os.Create(filepath.Join(t.TempDir(), "stderr"))
+		meshtest.RequireNoError(t, err)
+		defer stderr.Close()
+		command.Stderr = stderr
+		up, err := supervisor.StartChild(command)
+		meshtest.RequireNoError(t, err)
+		t.Cleanup(up.Stop)
+		meshtest.WaitUntil(t, func() error {
+			if output, err := os.ReadFile(stderr.Name()); err != nil || !strings.Contains(string(output), "The nodes keep waiting") {
+				return fmt.Errorf("`up` has not named the command: %s", output)
 			}
-			up.Stop()
-		}
-		meshtest.RequireEqual(t, "anchor directory", mesh.GetAnchorDirectory(9), filepath.Join(mesh.Directory, "anchors", "node-9"))
+			return nil
+		})
+		mesh.WaitForStatus(func(node meshclient.NodeStatus) bool { return node.NeedsResume && !node.AnchorDeclared }, allNodes...)
+		mesh.RunCommand(0, "resume", "--yes")
+		mesh.WaitForStatus(func(node meshclient.NodeStatus) bool { return node.Ready && !node.AnchorDeclared }, allNodes...)
+		mesh.requireReleasedFacts()
 	})
 }

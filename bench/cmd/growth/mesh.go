@@ -128,7 +128,7 @@ func buildSignerUpdate() *registry.Update {
 // startAged creates and starts the mesh, and gives it dayCount days of history.
 func (m *mesh) startAged(ctx context.Context, basePort, dayCount int) error {
 	const daysPerFile = 10
-	if _, err := m.runCommand(ctx, "init", "--nodes", fmt.Sprint(nodeCount), "--replicas", fmt.Sprint(nodeCount), "--base-port", fmt.Sprint(basePort)); err != nil {
+	if _, err := m.runCommand(ctx, "init", "--anchor-directory", filepath.Join(m.Directory, "anchors"), "--nodes", fmt.Sprint(nodeCount), "--replicas", fmt.Sprint(nodeCount), "--base-port", fmt.Sprint(basePort)); err != nil {
 		return err
 	}
 	if err := m.StartAll(""); err != nil {

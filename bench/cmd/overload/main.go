@@ -111,7 +111,8 @@ func (o *options) startMesh(ctx context.Context, nodeCount int) (directory strin
 	ctx, cancel := context.WithCancel(ctx)
 	up := harness.NewCommand(ctx, o.servers.CPUs, o.executable, "up", "--directory", directory)
 	stop = func() { cancel(); _ = up.Wait(); os.RemoveAll(directory) }
-	_, err = harness.CaptureOutput(exec.CommandContext(ctx, o.executable, "init", "--directory", directory, "--nodes", strconv.Itoa(nodeCount), "--base-port", strconv.Itoa(ports.BasePort)))
+	_, err = harness.CaptureOutput(exec.CommandContext(ctx, o.executable, "init", "--directory", directory, "--anchor-directory", filepath.Join(directory, "anchors"),
+		"--nodes", strconv.Itoa(nodeCount), "--base-port", strconv.Itoa(ports.BasePort)))
 	if err = cmp.Or(err, up.Start()); err == nil {
 		err = harness.WaitUntilReady(ctx, directory)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strconv"
 	"time"
 
@@ -33,7 +34,8 @@ func startMesh(ctx context.Context, o *options) (*mesh, error) {
 	if m.directory, err = os.MkdirTemp(o.directory, "qcmesh-bench-"); err != nil {
 		return nil, err
 	}
-	_, err = harness.CaptureOutput(exec.CommandContext(ctx, o.executable, "init", "--directory", m.directory, "--nodes", strconv.Itoa(groupSize), "--base-port", strconv.Itoa(ports.BasePort)))
+	_, err = harness.CaptureOutput(exec.CommandContext(ctx, o.executable, "init", "--directory", m.directory, "--anchor-directory", filepath.Join(m.directory, "anchors"),
+		"--nodes", strconv.Itoa(groupSize), "--base-port", strconv.Itoa(ports.BasePort)))
 	for index := 0; err == nil && index < groupSize; index++ {
 		err = m.startNode(ctx, index)
 	}

@@ -50,7 +50,7 @@ func runScenario(ctx context.Context, o options, directory string) (*result, err
 	if err := s.divideCPUs(); err != nil {
 		return nil, err
 	}
-	if _, err := s.runCommand(ctx, "init", "--nodes", s.nodeCount, "--replicas", s.nodeCount, "--base-port", s.basePort); err != nil {
+	if _, err := s.runCommand(ctx, "init", "--anchor-directory", filepath.Join(s.directory, "anchors"), "--nodes", s.nodeCount, "--replicas", s.nodeCount, "--base-port", s.basePort); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(s.startNodes(ctx, s.nodeCount), s.waitUntilReady(ctx)); err != nil {

@@ -97,7 +97,7 @@ func RunBenchmark(ctx context.Context, options Options, output io.Writer) (err e
 		}
 		options.Executable = filepath.Join(directory, "qcmesh")
 	}
-	mesh, err := supervisor.StartTemporaryMesh(ctx, options.Executable, meshdirectory.Options{Directory: options.Directory, NodeCount: nodeCount})
+	mesh, err := supervisor.StartTemporaryMesh(ctx, options.Executable, meshdirectory.Options{IsTestMesh: true, Directory: options.Directory, NodeCount: nodeCount})
 	if err != nil {
 		return err
 	}

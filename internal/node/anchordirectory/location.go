@@ -29,7 +29,7 @@ func getLocation(node *config.Node) (location, error) {
 	dataDirectory, dataErr := filepath.Abs(node.DataDirectory)
 	current := location{FormatVersion: locationFormatVersion, DataDirectory: dataDirectory}
 	var anchorErr error
-	if node.IsAnchorDeclared() {
+	if node.DeclaredDirectory != "" {
 		current.DeclaredDirectory, anchorErr = filepath.Abs(node.DeclaredDirectory)
 	}
 	return current, cmp.Or(dataErr, anchorErr)

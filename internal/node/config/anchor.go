@@ -13,14 +13,23 @@ const (
 	// undeclaredAnchorDirectory is in the node's directory.
 	undeclaredAnchorDirectory = "anchor"
 	legacyAnchorFile          = "anchor.bin"
+	// formerDefaultAnchorDirectory is the anchorDirectory that the fourth release wrote unasked. It locates the anchors, and declares nothing.
+	formerDefaultAnchorDirectory = "../../anchors"
 )
 
 // IsAnchorDeclared reports whether config.json states that GetAnchorDirectory is never snapshotted, backed up or restored.
-func (c *Node) IsAnchorDeclared() bool { return c.DeclaredDirectory != "" }
+func (c *Node) IsAnchorDeclared() bool {
+	return c.DeclaredDirectory != "" && !c.hasFormerDefaultAnchors
+}
+
+// IsAnchorDeclaration reports whether the setting anchorDirectory is a statement of the operator.
+func IsAnchorDeclaration(anchorDirectory string) bool {
+	return anchorDirectory != "" && anchorDirectory != formerDefaultAnchorDirectory
+}
 
 // GetAnchorDirectory returns the directory of this node's journal and received updates. It may not exist yet.
 func (c *Node) GetAnchorDirectory() string {
-	if !c.IsAnchorDeclared() {
+	if c.DeclaredDirectory == "" {
 		return filepath.Join(c.getNodeDirectory(), undeclaredAnchorDirectory)
 	}
 	return filepath.Join(c.DeclaredDirectory, cmp.Or(c.AnchorSubdirectory, c.ID.String()))
@@ -36,7 +45,7 @@ func (c *Node) getNodeDirectory() string { return filepath.Dir(c.DataDirectory) 
 // setAnchorSettings checks and resolves the paths of settings. It needs c.DataDirectory.
 func (c *Node) setAnchorSettings(settings *NodeSettings) error {
 	c.DeclaredDirectory, c.AnchorSubdirectory = c.resolveSetting(settings.AnchorDirectory), settings.AnchorSubdirectory
-	c.AnchorPath = c.resolveSetting(settings.AnchorPath)
+	c.AnchorPath, c.hasFormerDefaultAnchors = c.resolveSetting(settings.AnchorPath), settings.AnchorDirectory == formerDefaultAnchorDirectory
 	if name := c.AnchorSubdirectory; name != "" && (name == "." || !filepath.IsLocal(name) || name != filepath.Base(name)) {
 		return fmt.Errorf("anchorSubdirectory is %q, expected one path element", name)
 	}

@@ -149,6 +149,8 @@ type Node struct {
 	DataDirectory  string
 	// DeclaredDirectory is the resolved anchorDirectory, or empty; see GetAnchorDirectory.
 	DeclaredDirectory string
+	// hasFormerDefaultAnchors means that DeclaredDirectory is no declaration.
+	hasFormerDefaultAnchors bool
 	// AnchorSubdirectory is empty for the default.
 	AnchorSubdirectory string
 	// AnchorPath is empty for the default; see GetAnchorPath.

@@ -23,22 +23,9 @@ const (
 )
 
 // StartVouching signs, until stop is called, the statement for each new group that cannot show that it is new.
+// Only the process that has just created the mesh directory knows that the statement is true: any other admin
+// directory may be an old copy. A failure is retried with the next survey.
 func (a *Admin) StartVouching(ctx context.Context) (stop func()) {
-	return a.repeatSurvey(ctx, (*Admin).vouchForNewGroups)
-}
-
-// StartVouchingForUpgrade is StartVouching that also resumes the disks of an earlier release, if their anchors are now in the mesh directory.
-func (a *Admin) StartVouchingForUpgrade(ctx context.Context) (stop func()) {
-	return a.repeatSurvey(ctx, func(a *Admin, ctx context.Context, statuses []meshclient.StatusReply) {
-		a.vouchForNewGroups(ctx, statuses)
-		if a.Mesh.HasLoopbackAnchors() {
-			a.vouchForUpgradedDisks(ctx, statuses)
-		}
-	})
-}
-
-// repeatSurvey passes the statuses of all nodes to handle, in the background. A failure there is retried with the next survey.
-func (a *Admin) repeatSurvey(ctx context.Context, handle func(*Admin, context.Context, []meshclient.StatusReply)) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	background := a.WithVolatileAddressBook()
 	var group sync.WaitGroup
@@ -48,7 +35,7 @@ func (a *Admin) repeatSurvey(ctx context.Context, handle func(*Admin, context.Co
 			case <-ctx.Done():
 				return
 			case <-time.After(delay):
-				handle(background, ctx, background.FetchStatuses(ctx, background.ListNodes()))
+				background.vouchForNewGroups(ctx, background.FetchStatuses(ctx, background.ListNodes()))
 			}
 		}
 	})
@@ -91,15 +78,6 @@ func (a *Admin) isUnusedInMesh(ctx context.Context, statuses []meshclient.Status
 	return isKnown && group != topology.RegistryGroup && state.Groups.GetUsage(group).EpochCount == 0
 }
 
-func (a *Admin) vouchForUpgradedDisks(ctx context.Context, statuses []meshclient.StatusReply) {
-	for owners := range slices.Chunk(statuses, a.Layout.Replicas) {
-		upgraded := slices.DeleteFunc(meshclient.SelectByTrust(owners, quorum.Unvouched), func(owner meshclient.StatusReply) bool { return !owner.Response.FromEarlierRelease })
-		if len(upgraded) > 0 {
-			_ = a.SendStatement(ctx, upgraded, false)
-		}
-	}
-}
-
 // waitForFirstStarts precedes update. A group that gets an epoch before its first start looks like one that has lost
 // every disk, and needs a restore. So the mesh's first epoch waits for the initial groups, as an activation does for added ones.
 func (a *Admin) waitForFirstStarts(ctx context.Context, state *registry.State, update *registry.Update) error {
@@ -112,7 +90,6 @@ func (a *Admin) waitForFirstStarts(ctx context.Context, state *registry.State, u
 	if len(groups) == 0 {
 		return nil
 	}
-	defer a.StartVouching(ctx)()
 	hasStarted := map[string]bool{}
 	return a.WaitUntil(ctx, func() error {
 		for _, status := range a.FetchStatuses(ctx, a.ListNodes()) {

@@ -14,7 +14,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/journal"
 	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/registryfile"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -152,9 +151,6 @@ func (a *Admin) Apply(ctx context.Context, update *registry.Update) (warnings []
 
 // ApplyAfterReview is Apply that signs update only if review, unless it is nil, accepts its effects.
 func (a *Admin) ApplyAfterReview(ctx context.Context, update *registry.Update, review func(*registryfile.Effects) error) (warnings []string, err error) {
-	if paths, err := a.Journal.ListPaths(journal.UpdateSuffix); err == nil && len(paths) == 0 {
-		defer a.StartVouching(ctx)()
-	}
 	state, err := a.fetchRegistryForUpdate(ctx, update)
 	if err != nil {
 		return nil, err

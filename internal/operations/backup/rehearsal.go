@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -75,9 +74,9 @@ func (b *Backup) Rehearse(ctx context.Context, options RehearsalOptions) (*Rehea
 		return nil, err
 	}
 	defer ports.Release()
-	settings := meshdirectory.Options{Directory: options.Directory, NodeCount: result.NodeCount, Replicas: result.Replicas, Mesh: result.Mesh, BasePort: ports.BasePort}
+	settings := meshdirectory.Options{Directory: options.Directory, NodeCount: result.NodeCount, Replicas: result.Replicas, Mesh: result.Mesh, BasePort: ports.BasePort, IsTestMesh: true}
 	if hosts := mapHostsToLoopback(addresses); len(hosts) > 1 {
-		settings.Hosts, settings.AnchorDirectory = hosts, filepath.Join(options.Directory, "anchors")
+		settings.Hosts = hosts
 	}
 	if err := meshdirectory.Init(settings); err != nil {
 		return nil, err

@@ -50,7 +50,7 @@ func Run(ctx context.Context, executable string, output io.Writer) ([]Step, erro
 	ctx, cancel := context.WithTimeout(ctx, runTimeout)
 	defer cancel()
 	fmt.Fprintf(output, "Starting %d verifier processes, each with its own data directory and TLS identity.\n", nodeCount)
-	mesh, err := supervisor.StartTemporaryMesh(ctx, executable, meshdirectory.Options{NodeCount: nodeCount})
+	mesh, err := supervisor.StartTemporaryMesh(ctx, executable, meshdirectory.Options{NodeCount: nodeCount, IsTestMesh: true})
 	if err != nil {
 		return nil, err
 	}

@@ -139,7 +139,7 @@ func (a *Manager) describeGrowth() *Growth {
 	if a.Mesh.CA.IsExternal() {
 		renewal = "`qcmesh identity request` and `install`"
 		result.Warnings = append(result.Warnings, "renew the nodes' certificates with "+renewal+", so that they state six owners")
-	} else if !a.Mesh.HasLoopbackAnchors() {
+	} else if !a.Mesh.IsOnLoopback() {
 		result.Warnings = append(result.Warnings, "copy each node's renewed cert.pem to its host, which needs no restart")
 	}
 	result.Warnings = append(result.Warnings,

@@ -11,6 +11,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/journal"
 	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
@@ -233,7 +234,7 @@ func (a *Manager) changeTopology(ctx context.Context, change func([]meshclient.S
 
 // listAnchorWarnings says so if the new directory of id, and so each of its addition, declares no anchors.
 func (a *Manager) listAnchorWarnings(id topology.NodeID) []string {
-	if directory, err := a.Mesh.FindNodeAnchorDirectory(id); err != nil || directory != "" {
+	if directory, err := a.Mesh.FindNodeAnchorDirectory(id); err != nil || config.IsAnchorDeclaration(directory) {
 		return nil
 	}
 	return []string{"the new directories declare no anchors: " + meshclient.UndeclaredAnchorAdvice}
@@ -344,7 +345,6 @@ func (a *Manager) ActivateGroups(ctx context.Context) ([]topology.GroupID, error
 		return nil, err
 	}
 	added := slices.DeleteFunc(a.ListGroups(), func(group topology.GroupID) bool { return int(group) < state.GroupCount() })
-	defer a.StartVouching(ctx)()
 	if err := a.WaitForNodes(ctx, a.ListOwners(added...), meshclient.CheckReady); err != nil {
 		return nil, fmt.Errorf("every added node must be ready: %w", err)
 	}

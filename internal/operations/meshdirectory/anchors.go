@@ -19,8 +19,9 @@ import (
 const (
 	// replacedSuffix and an address book version end the name of a replaced node's directory.
 	replacedSuffix = "replaced-"
-	// loopbackAnchorDirectory is the mesh directory's anchors/, relative to a node's directory.
-	loopbackAnchorDirectory = "../../anchors"
+	// testAnchorDirectory is the mesh directory's anchors/, relative to a node's directory.
+	// Without the final slash it would be no declaration; see config.IsAnchorDeclaration.
+	testAnchorDirectory = "../../anchors/"
 )
 
 // adminSettings is admin/config.json.
@@ -35,8 +36,8 @@ func chooseAnchorDirectory(options Options) (string, error) {
 	switch {
 	case options.AnchorDirectory != "":
 		return filepath.Abs(options.AnchorDirectory)
-	case len(options.Hosts) == 0:
-		return loopbackAnchorDirectory, nil
+	case options.IsTestMesh:
+		return testAnchorDirectory, nil
 	}
 	return "", nil
 }
@@ -104,41 +105,4 @@ func ChangeNodeSettings(meshDirectory string, id topology.NodeID, change func(*c
 	}
 	change(&settings)
 	return errors.Join(writeSettings(directory, settings), atomicfile.SyncDirectory(directory))
-}
-
-// DeclareLoopbackAnchors gives the nodes of an earlier release's loopback mesh the anchorDirectory of a new one, and reports whether
-// it did. It leaves a mesh alone if a node has another declaration or has run this release without one, or if admin/ does not load.
-func DeclareLoopbackAnchors(meshDirectory string) (isChanged bool, err error) {
-	m, loadErr := LoadMeshWithoutKeys(meshDirectory)
-	if isEarlierRelease := loadErr == nil && m.settings.AnchorDirectory == nil; !isEarlierRelease || !GetHost(m.AddressBook.Nodes[0]).isLoopback() {
-		return false, nil
-	}
-	ids, err := ListNodes(meshDirectory, "")
-	if err != nil {
-		return false, err
-	}
-	for _, id := range ids {
-		var settings config.NodeSettings
-		if err := config.ReadSettings(config.GetNodeDirectory(meshDirectory, id), &settings); err != nil {
-			return false, err
-		}
-		undeclared := config.Node{DataDirectory: config.GetDataDirectory(meshDirectory, id)}
-		if cmp.Or(settings.AnchorDirectory, loopbackAnchorDirectory) != loopbackAnchorDirectory || atomicfile.IsPresent(undeclared.GetAnchorDirectory()) {
-			return false, nil
-		}
-	}
-	for _, id := range ids {
-		if err := ChangeNodeSettings(meshDirectory, id, func(settings *config.NodeSettings) { settings.AnchorDirectory = loopbackAnchorDirectory }); err != nil {
-			return false, err
-		}
-	}
-	// The admin directory is last, so that an interrupted call is repeated.
-	m.settings.AnchorDirectory = new(loopbackAnchorDirectory)
-	directory := GetAdminDirectory(meshDirectory)
-	return true, errors.Join(writeSettings(directory, m.settings), atomicfile.SyncDirectory(directory))
-}
-
-// HasLoopbackAnchors reports whether Init or DeclareLoopbackAnchors has put the anchors in the mesh directory.
-func (m *Mesh) HasLoopbackAnchors() bool {
-	return m.settings.AnchorDirectory != nil && *m.settings.AnchorDirectory == loopbackAnchorDirectory
 }

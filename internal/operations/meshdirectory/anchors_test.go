@@ -50,8 +50,8 @@ func TestDefaultGroupSize(t *testing.T) {
 
 func TestAnchorDirectoryOfInitialAndAddedNodes(t *testing.T) {
 	for expected, options := range map[string]Options{
-		"MESH/anchors/NODE":      {},
-		"MESH/nodes/NODE/anchor": {Hosts: generateHosts(1)},
+		"MESH/anchors/NODE":      {IsTestMesh: true},
+		"MESH/nodes/NODE/anchor": {},
 		"/anchors/NODE":          {Hosts: generateHosts(1), AnchorDirectory: "/anchors"},
 	} {
 		options.NodeCount, options.Replicas = 1, 1
@@ -90,31 +90,11 @@ func TestReplacementKeepsTheSettingButNotTheJournal(t *testing.T) {
 	}
 }
 
-func TestLoopbackUpgradeDeclaresOnlyAnEarlierReleasesMesh(t *testing.T) {
-	loopback := []Host{{Name: LoopbackHost}}
-	for name, test := range map[string]struct {
-		hosts                              []Host
-		isEarlierRelease, hasRun, expected bool
-	}{
-		"earlier release":        {loopback, true, false, true},
-		"on other hosts":         {generateHosts(1), true, false, false},
-		"after undeclared use":   {loopback, true, true, false},
-		"undeclared by the user": {loopback, false, false, false},
-	} {
-		mesh := createMesh(t, Options{NodeCount: 1, Replicas: 1, Hosts: test.hosts})
-		if test.isEarlierRelease {
-			require.NoError(t, writeSettings(GetAdminDirectory(mesh.Directory), mesh.settings.MeshSettings))
-		}
-		if test.hasRun {
-			require.NoError(t, os.Mkdir(loadNode(t, mesh, 0).GetAnchorDirectory(), 0o700))
-		}
-		isChanged, err := DeclareLoopbackAnchors(mesh.Directory)
-		require.NoError(t, err)
-		require.Equal(t, name, [2]bool{isChanged, loadNode(t, mesh, 0).IsAnchorDeclared()}, [2]bool{test.expected, test.expected})
-
-		setAnchorDirectory(t, mesh, 0, "")
-		isChanged, err = DeclareLoopbackAnchors(mesh.Directory)
-		require.NoError(t, err)
-		require.Equal(t, name+", after a withdrawal", isChanged, false)
+func TestFormerDefaultLocatesAnchorsButDeclaresNothing(t *testing.T) {
+	mesh := createMesh(t, Options{NodeCount: 1, Replicas: 1})
+	setAnchorDirectory(t, mesh, 0, "../../anchors")
+	for _, node := range []*config.Node{loadNode(t, mesh, 0), addNode(t, mesh)} {
+		require.Equal(t, "anchor directory", node.GetAnchorDirectory(), filepath.Join(mesh.Directory, "anchors", node.ID.String()))
+		require.Equal(t, "declaration", node.IsAnchorDeclared(), false)
 	}
 }

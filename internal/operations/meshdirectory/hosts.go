@@ -157,3 +157,6 @@ func parseHostFields(fields []string, earlier []Host) (Host, error) {
 func newLoopbackError(host, other Host) error {
 	return fmt.Errorf("hosts %q and %q cannot be in one mesh, because only one is a loopback address", host.Name, other.Name)
 }
+
+// IsOnLoopback reports whether all nodes run on this machine.
+func (m *Mesh) IsOnLoopback() bool { return GetHost(m.AddressBook.Nodes[0]).isLoopback() }

@@ -50,8 +50,10 @@ type Options struct {
 	BasePort int
 	// Hosts defaults to 127.0.0.1.
 	Hosts []Host
-	// AnchorDirectory declares the nodes' anchors. By default, only a mesh without Hosts has declared ones.
+	// AnchorDirectory declares the nodes' anchors. By default they are undeclared.
 	AnchorDirectory string
+	// IsTestMesh states that nobody acts on the mesh's verdicts. Its default anchors are declared, in the mesh directory's anchors/.
+	IsTestMesh bool
 }
 
 // ChooseReplicas returns the default group size for nodeCount nodes. Groups of five tolerate

@@ -28,7 +28,6 @@ func (a *Restorer) Resume(ctx context.Context, groups []topology.GroupID, review
 	if err != nil {
 		return nil, err
 	}
-	defer a.StartVouching(ctx)()
 	statuses, err := a.waitForRecoveryResults(ctx, groups)
 	if err != nil {
 		return nil, err

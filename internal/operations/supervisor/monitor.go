@@ -14,14 +14,15 @@ const (
 )
 
 var (
-	errAllExited    = errors.New("every node has exited")
-	errStillWaiting = errors.New("still waiting")
+	errAllExited = errors.New("every node has exited")
+	// ErrStillWaiting is the cause in Monitor's reports of a slow start.
+	ErrStillWaiting = errors.New("still waiting")
 )
 
 // Monitor watches the started nodes until ctx ends or all have exited. It
 // reports each exit, and what a slow start waits for. It calls onReady once,
 // when every node that still runs is ready.
-func (s *Supervisor) Monitor(ctx context.Context, report func(format string, arguments ...any), onReady func(readyCount int) error) error {
+func (s *Supervisor) Monitor(ctx context.Context, report func(error), onReady func(readyCount int) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	processes := s.ListProcesses()
@@ -33,20 +34,20 @@ func (s *Supervisor) Monitor(ctx context.Context, report func(format string, arg
 			return
 		case <-time.After(exitReportDelay):
 		}
-		report("%v", process.DescribeExit())
+		report(process.DescribeExit())
 		if int(exitCount.Add(1)) == len(processes) {
 			cancel(errAllExited)
 		}
 	})
 	for _, process := range processes {
 		for ctx.Err() == nil {
-			attempt, cancelAttempt := context.WithTimeoutCause(ctx, progressInterval, errStillWaiting)
+			attempt, cancelAttempt := context.WithTimeoutCause(ctx, progressInterval, ErrStillWaiting)
 			err := process.WaitUntilReady(attempt)
 			cancelAttempt()
-			if !errors.Is(err, errStillWaiting) {
+			if !errors.Is(err, ErrStillWaiting) {
 				break
 			}
-			report("%v", err)
+			report(err)
 		}
 	}
 	if running := slices.DeleteFunc(slices.Clone(processes), (*Process).HasExited); ctx.Err() == nil && len(running) > 0 {

@@ -42,10 +42,11 @@ func StartUndeclaredMesh(t testing.TB, nodeCount int) *Mesh {
 	return StartMeshWith(t, meshdirectory.Options{NodeCount: nodeCount, Replicas: replicas, Hosts: []meshdirectory.Host{{Name: meshdirectory.LoopbackHost}}})
 }
 
-// StartMeshWith is StartMesh for any options but the base port.
+// StartMeshWith is StartMesh for any options but the base port. It declares the anchors of a mesh without options.Hosts.
 func StartMeshWith(t testing.TB, options meshdirectory.Options) *Mesh {
 	t.Helper()
 	executable := GetExecutable(t)
+	options.IsTestMesh = len(options.Hosts) == 0
 	temporary, err := supervisor.StartTemporaryMesh(NewContext(t), executable, options)
 	RequireNoError(t, err)
 	t.Cleanup(func() { RequireNoError(t, temporary.Close()) })
@@ -58,7 +59,7 @@ func CreateMesh(t testing.TB, options meshdirectory.Options, addedNodeCount int)
 	ports, err := supervisor.ReservePorts(options.NodeCount + addedNodeCount)
 	RequireNoError(t, err)
 	t.Cleanup(ports.Release)
-	options.Directory, options.BasePort = t.TempDir(), ports.BasePort
+	options.Directory, options.BasePort, options.IsTestMesh = t.TempDir(), ports.BasePort, len(options.Hosts) == 0
 	RequireNoError(t, meshdirectory.Init(options))
 	return OpenMesh(t, options.Directory)
 }

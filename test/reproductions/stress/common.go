@@ -48,7 +48,7 @@ func openMesh(nodeCount, replicaCount int) *Mesh {
 	m := &Mesh{Root: root, Directory: root + "/mesh", BasePort: getEnvInt("BASE_PORT", 25800), NodeCount: nodeCount, nodes: make([]*nodeProcess, nodeCount)}
 	activeMesh = m
 	if _, err := os.Stat(m.Directory); err != nil {
-		m.MustRun("init", "--nodes", fmt.Sprint(nodeCount), "--replicas", fmt.Sprint(replicaCount), "--base-port", fmt.Sprint(m.BasePort))
+		m.MustRun("init", "--anchor-directory", filepath.Join(m.Directory, "anchors"), "--nodes", fmt.Sprint(nodeCount), "--replicas", fmt.Sprint(replicaCount), "--base-port", fmt.Sprint(m.BasePort))
 	}
 	return m
 }

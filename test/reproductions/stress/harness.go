@@ -92,7 +92,7 @@ func CreateMesh(nodeCount int) *Mesh {
 	root := os.Getenv("WORK_DIRECTORY")
 	m := &Mesh{Root: root, Directory: filepath.Join(root, "mesh"), BasePort: getEnvInt("BASE_PORT", 16100), NodeCount: nodeCount, nodes: make([]*nodeProcess, nodeCount)}
 	activeMesh = m
-	m.MustRun("init", "--nodes", fmt.Sprint(nodeCount), "--base-port", fmt.Sprint(m.BasePort))
+	m.MustRun("init", "--anchor-directory", filepath.Join(m.Directory, "anchors"), "--nodes", fmt.Sprint(nodeCount), "--base-port", fmt.Sprint(m.BasePort))
 	return m
 }
 
