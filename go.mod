@@ -1,6 +1,6 @@
 module github.com/wilhaven/qcmesh
 
-go 1.26.0
+go 1.26.8
 
 require (
 	al.essio.dev/pkg/shellescape v1.6.1
