@@ -10,9 +10,10 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
+	"github.com/wilhaven/qcmesh/internal/testtools/testlock"
 )
 
-func TestMain(m *testing.M) { meshtest.Main(m) }
+func TestMain(m *testing.M) { meshtest.RunMain(m, testlock.Faults) }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	require.Program(t, "node")

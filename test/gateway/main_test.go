@@ -21,13 +21,14 @@ import (
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+	"github.com/wilhaven/qcmesh/internal/testtools/testlock"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
 )
 
 const exitError = 2
 
-func TestMain(m *testing.M) { meshtest.Main(m) }
+func TestMain(m *testing.M) { meshtest.RunMain(m, testlock.Exclusive) }
 
 func startGateway(t *testing.T, mesh *meshtest.Mesh) *meshtest.Gateway {
 	return meshtest.StartGateway(t, meshdirectory.GetClientDirectory(mesh.Directory), "unix:"+meshtest.NewSocketPath(t))

@@ -7,9 +7,10 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/testtools/chaos"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+	"github.com/wilhaven/qcmesh/internal/testtools/testlock"
 )
 
-func TestMain(m *testing.M) { meshtest.Main(m) }
+func TestMain(m *testing.M) { meshtest.RunMain(m, testlock.Faults) }
 
 func TestShortRunKeepsEveryPromise(t *testing.T) {
 	for name, flags := range map[string][]string{

@@ -14,11 +14,12 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/testtools/history"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+	"github.com/wilhaven/qcmesh/internal/testtools/testlock"
 )
 
 const summarySuffix = ".summary"
 
-func TestMain(m *testing.M) { meshtest.Main(m) }
+func TestMain(m *testing.M) { meshtest.RunMain(m, testlock.Exclusive) }
 
 func runLoad(t *testing.T, mesh *meshtest.Mesh, expectedCount int, arguments ...string) (report history.Report) {
 	t.Helper()

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
+	"github.com/wilhaven/qcmesh/internal/testtools/testlock"
 	"github.com/wilhaven/qcmesh/signinghistory"
 )
 
@@ -28,14 +29,17 @@ const Timeout = 90 * time.Second
 var buildDirectory string
 
 // Main runs the tests and then deletes the binary. It fails if a child process reported a data race.
-func Main(m *testing.M) {
-	if err := runTests(m); err != nil {
+func Main(m *testing.M) { RunMain(m, testlock.Shared) }
+
+// RunMain is Main for a package that shares the machine only as class allows.
+func RunMain(m *testing.M, class testlock.Class) {
+	if err := runTests(m, class); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
 }
 
-func runTests(m *testing.M) (err error) {
+func runTests(m *testing.M, class testlock.Class) (err error) {
 	buildDirectory, err = os.MkdirTemp("", "qcmesh-build-")
 	if err != nil {
 		return err
@@ -48,8 +52,7 @@ func runTests(m *testing.M) (err error) {
 	if err := os.Setenv(signinghistory.DirectoryVariable, filepath.Join(buildDirectory, "signing-history")); err != nil {
 		return err
 	}
-	m.Run()
-	return checkRaceReports(buildDirectory)
+	return errors.Join(testlock.Run(class, func() { m.Run() }), checkRaceReports(buildDirectory))
 }
 
 var buildExecutable = sync.OnceValues(func() (string, error) {

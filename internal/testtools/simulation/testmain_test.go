@@ -1,0 +1,9 @@
+package simulation
+
+import (
+	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/testtools/testlock"
+)
+
+func TestMain(m *testing.M) { testlock.Main(m) }
