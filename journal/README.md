@@ -633,6 +633,7 @@ Bugs:
 
 Decisions:
 
+- [Which reproductions run in default CI](decisions/regressions-in-ci.md)
 - [Operator faults in chaos](decisions/chaos-operator-faults.md)
 - [Chaos on real processes](decisions/chaos.md)
 - [Checked runs with 600 and 1,000 processes](decisions/checked-runs-at-scale.md)
@@ -658,6 +659,8 @@ Decisions:
 
 Bugs:
 
+- [The README's test command failed](bugs/test-command-fails-on-a-saturated-machine.md)
+- [The oldest allowed Go hung a verifier](bugs/oldest-go-has-tls-bugs.md)
 - [The chaos test was killed while it made progress](bugs/chaos-test-exceeds-command-timeout.md)
 - [At its descriptor limit, a Go client starved whole groups](bugs/descriptor-eviction.md)
 - [At its descriptor limit a gateway decided, but stayed `NOT_SERVING`](bugs/gateway-at-descriptor-limit.md)
