@@ -198,6 +198,7 @@ Decisions:
 - [From conflict to stored](decisions/evidence-latency.md)
 - [The evidence stream and its tokens](decisions/evidence-stream.md)
 - [Verifying proofs off the event loop](decisions/proof-verification.md)
+- [Any two stored statements meet](decisions/statement-anti-entropy.md)
 - [One list for the statements without a record](decisions/statement-list.md)
 - [Proofs that are not in the registry log](decisions/unlogged-proofs.md)
 - [Who checks the unverified records of a listing](decisions/unverified-listings.md)
@@ -220,6 +221,7 @@ Bugs:
 - [A lone mark is listed while two other owners are unreachable (a limit)](bugs/lone-mark-during-partition.md)
 - [Lost disks make a lagging owner's mark permanent (a limit)](bugs/lost-disk-keeps-minority-mark.md)
 - [A lagging owner's mark was listed permanently](bugs/marks-without-a-quorum.md)
+- [The conflict of a signer outside the key's epoch delayed no vote](bugs/outsider-conflict-delays-no-vote.md)
 - [A group that is cut off from a pending proof counts its signer (impossible)](bugs/pending-proof-signer-counts.md)
 - [Pending proofs blocked a recovery](bugs/proof-pages.md)
 - [A read returned a stamp that only one owner had saved](bugs/read-stamp-saved-by-one-owner.md)
@@ -236,6 +238,7 @@ Bugs:
 - [Two slow clocks misdated marks](bugs/tied-clocks-misdate-marks.md)
 - [Statements were lost on their way to a key's new group](bugs/transferred-statements-are-lost.md)
 - [A proof was reported as stored before its copy existed](bugs/uncopied-proof-is-lost.md)
+- [Two statements without a record gave no evidence after a partition](bugs/unrecorded-statements-never-meet.md)
 - [A lying owner could void a real acceptance](bugs/void-mark-from-lying-owner.md)
 - [A watch's proofs could be lost in four ways](bugs/watch-log-and-journal.md)
 - [`evidence watch` stopped printing proofs](bugs/watch-outdated-connections.md)

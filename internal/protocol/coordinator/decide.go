@@ -67,27 +67,33 @@ func (a *attempt) getSupporters(facts *verdict.Facts, decision verdict.Decision)
 	return supporters
 }
 
-// isAwaitingEvidence reports whether the answer to o must wait for the evidence against
-// the members in pending to be stored. The wait lets the caller's next request see the
+// isAwaitingEvidence reports whether the answer to o must wait for evidence to be stored: that against the members
+// in pending, and any against the certificate's other signers. The wait lets the caller's next request see the
 // quarantine at any verifier.
 //
 // The wait for a conflict has no limit until its proof is verified, so the request is held
 // at its deadline. Owners join a merge unchecked, and a false one must not cause a refusal.
 func (c *Coordinator) isAwaitingEvidence(o *operation, pending bitset.Set) bool {
-	if pending != 0 && o.evidenceDeadline.IsZero() {
-		// A proof that arrives during the wait must not extend it, or the request would time out.
-		o.evidenceDeadline = c.host.Now.Add(maxEvidenceWait)
-		c.queue.RecordReason(c.host.Now, &o.entry, certificate.ReasonEvidencePending)
-	}
 	for index := range pending.All() {
 		signer := o.epoch.Members[index].PublicKey
-		if o.conflicts.GetConflicting().Has(index) && !c.log.Proofs.HasVerifiedProof(signer) {
+		if c.isAwaitingProof(o, signer) || o.conflicts.GetConflicting().Has(index) && !c.log.Proofs.HasVerifiedProof(signer) {
 			return true
 		}
-		since := c.log.Proofs.GetPendingSince(signer)
-		if !c.host.IsDue(since.Add(maxEvidenceWait)) && !c.host.IsDue(o.evidenceDeadline) && !c.host.IsDue(o.deadline) {
+	}
+	for position := range o.Certificate.Signatures {
+		if signer := &o.Certificate.Signatures[position].PublicKey; o.members[position] < 0 && c.log.Proofs.FindPendingProof(*signer) != nil && c.isAwaitingProof(o, *signer) {
 			return true
 		}
 	}
 	return false
+}
+
+// isAwaitingProof reports whether o has time left to wait for the pending proof against signer.
+func (c *Coordinator) isAwaitingProof(o *operation, signer certificate.PublicKey) bool {
+	if o.evidenceDeadline.IsZero() {
+		// A proof that arrives during the wait must not extend it, or the request would time out.
+		o.evidenceDeadline = c.host.Now.Add(maxEvidenceWait)
+		c.queue.RecordReason(c.host.Now, &o.entry, certificate.ReasonEvidencePending)
+	}
+	return !c.host.IsDue(c.log.Proofs.GetPendingSince(signer).Add(maxEvidenceWait)) && !c.host.IsDue(o.evidenceDeadline) && !c.host.IsDue(o.deadline)
 }

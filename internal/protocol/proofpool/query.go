@@ -51,6 +51,14 @@ func (p *Pool) ListMemberProofs(epoch *registry.Epoch, members bitset.Set) []cer
 	return proofs
 }
 
+// FindPendingProof returns a proof against signer, which may be unverified, or nil if this node has none or knows it to be stored.
+func (p *Pool) FindPendingProof(signer certificate.PublicKey) *certificate.Evidence {
+	if proof := p.findProof(signer); proof != nil && !proof.isStored() {
+		return &proof.evidence
+	}
+	return nil
+}
+
 // GetPendingSince returns when this node learned of the pending proof against signer.
 func (p *Pool) GetPendingSince(signer certificate.PublicKey) time.Time {
 	if proof := p.findProof(signer); proof != nil {

@@ -36,12 +36,12 @@ func (j *joiner) joinUnverifiedCopy(epoch *registry.Epoch, key storage.Key, own,
 	case !copied.IsUnverified || !own.AdmitsUnverified(&copied.Record.Sets[0]):
 		return false
 	case own.IsEmpty():
-		j.records.saveUnverified(key, own, j.disputes.joinAndSaveDisputes(epoch, key, &own.Record, &copied.Record))
+		j.records.saveUnverified(epoch, key, own, j.disputes.joinAndSaveDisputes(epoch, key, &own.Record, &copied.Record))
 	case own.Record.Marks[0].Members != copied.Record.Marks[0].Members: // A revocation lies between the two, so a dispute may change.
 		return false
 	default:
 		// Only times differ. In a recovery, joinAndDispute would retain the signers, which may be forged, as grounds for a dispute.
-		j.records.saveUnverified(key, own, own.Record.Join(&copied.Record))
+		j.records.saveUnverified(epoch, key, own, own.Record.Join(&copied.Record))
 	}
 	return true
 }

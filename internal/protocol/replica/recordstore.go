@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
@@ -12,6 +13,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/precheck"
 	"github.com/wilhaven/qcmesh/internal/protocol/registrylog"
+	"github.com/wilhaven/qcmesh/internal/protocol/statements"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
@@ -22,6 +24,7 @@ type RecordStore struct {
 	log            *registrylog.Log
 	auditor        *precheck.Auditor
 	resolver       *Resolver
+	statements     *statements.List
 	fingerprintKey record.FingerprintKey
 	// scratch is reused, so that a merge allocates nothing.
 	scratch     record.Stored
@@ -148,14 +151,14 @@ func (s *RecordStore) saveRecord(epoch *registry.Epoch, key storage.Key, stored 
 		s.log.Proofs.SubmitConflicts(epoch, key.Round, stored)
 	}
 	if changed {
-		s.putRecord(key, stored.ComputeFingerprint(&s.fingerprintKey), stored)
+		s.putRecord(epoch, key, stored.ComputeFingerprint(&s.fingerprintKey), stored)
 	}
 	return conflicts
 }
 
-func (s *RecordStore) saveUnverified(key storage.Key, stored *record.Stored, isChanged bool) {
+func (s *RecordStore) saveUnverified(epoch *registry.Epoch, key storage.Key, stored *record.Stored, isChanged bool) {
 	if stored.IsUnverified = true; isChanged {
-		s.putRecord(key, stored.ComputeFingerprint(&s.fingerprintKey), stored)
+		s.putRecord(epoch, key, stored.ComputeFingerprint(&s.fingerprintKey), stored)
 	}
 }
 
@@ -168,7 +171,10 @@ func (s *RecordStore) authenticateBoth(key storage.Key, first, second *record.St
 }
 
 // putRecord is the only write of a record, other than the importer's.
-func (s *RecordStore) putRecord(key storage.Key, fingerprint uint64, value codec.Value) {
+func (s *RecordStore) putRecord(epoch *registry.Epoch, key storage.Key, fingerprint uint64, value codec.Value) {
+	if epoch.IsSealed(key.Round) { // The list has members' statements only for sealed keys.
+		s.statements.RequestComparison(certificate.Key{Committee: epoch.Name, Epoch: epoch.Number, Round: key.Round})
+	}
 	if s.writtenKeys != nil {
 		s.writtenKeys.addKey(key)
 	}

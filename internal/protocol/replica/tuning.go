@@ -74,6 +74,16 @@ const (
 	copyTimeout = 3 * time.Second
 )
 
+// Statements without a record (statementsync.go, statementcompare.go).
+const (
+	// An owner pulls at most maxStatementPullLength statements per statementSyncInterval from each peer, however many
+	// requests for sealed keys arrive. At that rate a full list takes about half a minute.
+	statementSyncInterval  = 200 * time.Millisecond
+	maxStatementPullLength = 1024
+	// maxComparisonCount bounds the entries that one event compares with their records.
+	maxComparisonCount = 256
+)
+
 // RefillLimits are the sizes of a refill, in bytes. journal/decisions/refill.md has the measurements.
 type RefillLimits struct {
 	// MinLogSize is the shortest log to import. The ordinary copies of a shorter one take a fraction of a second.

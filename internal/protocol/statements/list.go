@@ -3,8 +3,8 @@
 // conflict become evidence, as they would in a record.
 //
 // The list is bounded, and each signer has an equal share of it (table.go, pool.go). It is stored
-// (storage.go), and a recovery joins the peers' lists (scan.go). Statements of unregistered keys
-// wait unverified, in the share of the identity that sent them (verify.go).
+// (storage.go). A recovery joins the peers' lists (scan.go), and an active owner joins their new entries (sequence.go).
+// Statements of unregistered keys wait unverified, in the share of the identity that sent them (verify.go).
 package statements
 
 import (
@@ -33,12 +33,13 @@ type List struct {
 	// limiter bounds the disk's growth from clients' requests, because only a later prune reclaims an overwritten entry.
 	limiter *rate.Limiter
 
+	sequences    sequenceIndex
 	verification verificationState
 }
 
 // New returns an empty list, which Load fills. submitProof gets each conflict.
 func New(h *host.Host, hashKey record.FingerprintKey, submitProof func(*certificate.Evidence)) *List {
-	l := &List{host: h, table: newTable(hashKey, verifiedCapacity, unverifiedCapacity), limiter: admission.NewWriteLimiter()}
+	l := &List{host: h, table: newTable(hashKey, verifiedCapacity, unverifiedCapacity), limiter: admission.NewWriteLimiter(), sequences: newSequenceIndex()}
 	l.table.releaseEntry = l.releaseEntry
 	l.table.handleConflict = func(signer certificate.PublicKey, key certificate.Key, first, second certificate.Statement) {
 		submitProof(new(certificate.NewEvidence(h.Genesis.Anchor.Mesh, signer, key, first, second)))
@@ -49,11 +50,14 @@ func New(h *host.Host, hashKey record.FingerprintKey, submitProof func(*certific
 // AddRequested adds the statements of a client's request. Within the limiter's rate it writes them at once,
 // so that the reply waits for the write. Beyond it they are written later.
 func (l *List) AddRequested(saved *wire.SavedCertificate) {
+	l.AddDelayed(saved)
+	l.saveDelayed(saved, func() bool { return !l.host.IsBacklogged() && l.limiter.AllowN(l.host.Now, 1) })
+}
+
+// AddDelayed adds statements, and leaves their write to Tick.
+func (l *List) AddDelayed(saved *wire.SavedCertificate) {
 	if added := l.joinCertificate(saved, false); added != nil {
 		added.unsaved = l.unsaved.PushBack(added)
-		if !l.host.IsBacklogged() && l.limiter.AllowN(l.host.Now, 1) {
-			l.saveEntry(added)
-		}
 	}
 }
 
@@ -63,14 +67,14 @@ func (l *List) JoinCopied(certificates ...wire.SavedCertificate) {
 		if added := l.joinCertificate(&certificates[index], true); added != nil {
 			l.saveEntry(added)
 		}
-		l.saveDelayed(&certificates[index])
+		l.saveDelayed(&certificates[index], func() bool { return true })
 	}
 }
 
-// saveDelayed writes the entries that have statements of saved and wait for the limiter.
-func (l *List) saveDelayed(saved *wire.SavedCertificate) {
+// saveDelayed writes the entries that have statements of saved and wait for the limiter, if admitWrite allows it.
+func (l *List) saveDelayed(saved *wire.SavedCertificate, admitWrite func() bool) {
 	for index := 0; index < len(saved.Signatures) && l.unsaved.Len() > 0; index++ {
-		if known := l.table.findStatement(l.table.computeID(saved, &saved.Signatures[index])); known != nil && known.entry.unsaved != nil {
+		if known := l.table.findStatement(l.table.computeID(saved, &saved.Signatures[index])); known != nil && known.entry.unsaved != nil && admitWrite() {
 			l.saveEntry(known.entry)
 		}
 	}
@@ -80,7 +84,11 @@ func (l *List) joinCertificate(saved *wire.SavedCertificate, updatesTime bool) *
 	if saved.IsUnverified && slices.ContainsFunc(saved.Signatures, l.isRegistered) {
 		l.verification.isDue = true
 	}
-	return l.table.joinCertificate(saved, updatesTime)
+	added := l.table.joinCertificate(saved, updatesTime)
+	if added != nil && !saved.IsUnverified {
+		l.sequences.addEntry(added)
+	}
+	return added
 }
 
 // Remove removes statements that another group has saved. They return at the next start, unless their slots have been reused.
@@ -106,15 +114,7 @@ func (l *List) ListKeys() (keys []certificate.Key) {
 
 // ListCertificates returns the statements for key.
 func (l *List) ListCertificates(key certificate.Key) []wire.SavedCertificate {
-	var listed []*statement
-	first := wire.StatementID{KeyHash: l.table.hashDecisionKey(key)}
-	l.table.byID.AscendGreaterOrEqual(&statement{id: first}, func(s *statement) bool {
-		if s.entry.header.Key == key {
-			listed = append(listed, s)
-		}
-		return s.id.KeyHash == first.KeyHash
-	})
-	return groupStatements(listed)
+	return groupStatements(l.table.listStatements(key))
 }
 
 // Flush acts on everything that changed in a batch of events.

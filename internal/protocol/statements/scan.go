@@ -28,13 +28,17 @@ func (l *List) ListFingerprints() []uint64 {
 	return slices.Clone(l.table.fingerprints[:])
 }
 
+func (l *List) isBucketDifferent(bucket int, fingerprints []uint64) bool {
+	return bucket >= len(fingerprints) || fingerprints[bucket] != l.table.fingerprints[bucket]
+}
+
 // ReadPage returns the statements that m asks for, and the cursor after them. The copy has ended if that has no buckets.
 func (l *List) ReadPage(m *wire.StatementScan) ([]wire.SavedCertificate, wire.StatementCursor) {
 	var page []*statement
 	next, limit := m.Cursor, int(min(max(m.Limit, 1), maxPageStatementCount))
 	for next.BucketCount = min(next.BucketCount, bucketCount); next.BucketCount > 0; next.BucketCount-- {
 		bucket := getBucket(next.From)
-		if bucket >= len(m.Fingerprints) || m.Fingerprints[bucket] != l.table.fingerprints[bucket] {
+		if l.isBucketDifferent(bucket, m.Fingerprints) {
 			l.table.byID.AscendGreaterOrEqual(&statement{id: next.From}, func(s *statement) bool {
 				if getBucket(s.id) == bucket {
 					page = append(page, s)

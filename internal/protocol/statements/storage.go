@@ -77,6 +77,7 @@ func (l *List) saveEntry(e *entry) {
 }
 
 func (l *List) releaseEntry(e *entry) {
+	l.sequences.removeEntry(e)
 	if e.unsaved != nil {
 		l.unsaved.Remove(e.unsaved)
 	} else {

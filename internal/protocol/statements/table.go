@@ -23,6 +23,8 @@ type entry struct {
 	// slot is the entry's index on the disk, unless it waits for one at the element unsaved of List.unsaved.
 	slot    uint64
 	unsaved *list.Element
+	// sequence is 0 in an unverified entry.
+	sequence wire.StatementSequence
 }
 
 func (e *entry) buildCertificate() wire.SavedCertificate {
@@ -92,6 +94,17 @@ func (t *table) computeID(saved *wire.SavedCertificate, signature *certificate.S
 func (t *table) findStatement(id wire.StatementID) *statement {
 	found, _ := t.byID.Get(&statement{id: id})
 	return found
+}
+
+func (t *table) listStatements(key certificate.Key) (listed []*statement) {
+	first := wire.StatementID{KeyHash: t.hashDecisionKey(key)}
+	t.byID.AscendGreaterOrEqual(&statement{id: first}, func(s *statement) bool {
+		if s.entry.header.Key == key {
+			listed = append(listed, s)
+		}
+		return s.id.KeyHash == first.KeyHash
+	})
+	return listed
 }
 
 func (t *table) getPool(e *entry) *pool {

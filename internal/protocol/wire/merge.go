@@ -74,7 +74,7 @@ type MergeReply struct {
 	Conflicts []record.StatementSet
 	// Marks are the marked digests, except the one that Endorsed implies.
 	Marks []certificate.Digest
-	// Proofs are the owner's unlogged proofs against signers whom the Merge counted.
+	// Proofs are the owner's unlogged proofs against signers whom the Merge counted, and its pending ones against those in Merge.Unrecorded.
 	Proofs []certificate.Evidence
 }
 

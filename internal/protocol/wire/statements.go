@@ -87,8 +87,10 @@ func (m *StatementScan) Code(c *codec.Coder) {
 	codec.Uint64(c, &m.Boot)
 	m.Cursor.Code(c)
 	codec.Uint(c, &m.Limit)
-	codec.Slice(c, &m.Fingerprints, func(fingerprint *uint64, c *codec.Coder) { codec.Uint(c, fingerprint) })
+	codec.Slice(c, &m.Fingerprints, codeFingerprint)
 }
+
+func codeFingerprint(fingerprint *uint64, c *codec.Coder) { codec.Uint(c, fingerprint) }
 
 // StatementScanReply answers a StatementScan up to Next.
 type StatementScanReply struct {
@@ -101,4 +103,52 @@ func (*StatementScanReply) Kind() Kind { return kindStatementScanReply }
 func (m *StatementScanReply) Code(c *codec.Coder) {
 	m.Statements.Code(c)
 	m.Next.Code(c)
+}
+
+// StatementSequence numbers an owner's verified certificates without a record, in the order in which it added them.
+type StatementSequence uint64
+
+// StatementEnd announces the last StatementSequence that the sender has assigned. It is valid for the start named by Boot.
+type StatementEnd struct {
+	Boot BootID
+	Last StatementSequence
+}
+
+func (*StatementEnd) Kind() Kind { return kindStatementEnd }
+
+func (m *StatementEnd) Code(c *codec.Coder) {
+	codec.Uint64(c, &m.Boot)
+	codec.Uint(c, &m.Last)
+}
+
+// StatementPull asks the start named by Boot for the certificates that follow After. The other fields are as in StatementScan.
+type StatementPull struct {
+	ID           RequestID
+	Boot         BootID
+	After        StatementSequence
+	Limit        uint32
+	Fingerprints []uint64
+}
+
+func (*StatementPull) Kind() Kind { return kindStatementPull }
+
+func (m *StatementPull) Code(c *codec.Coder) {
+	m.ID.Code(c)
+	codec.Uint64(c, &m.Boot)
+	codec.Uint(c, &m.After)
+	codec.Uint(c, &m.Limit)
+	codec.Slice(c, &m.Fingerprints, codeFingerprint)
+}
+
+// StatementPullReply answers a StatementPull up to and including Last.
+type StatementPullReply struct {
+	Statements
+	Last StatementSequence
+}
+
+func (*StatementPullReply) Kind() Kind { return kindStatementPullReply }
+
+func (m *StatementPullReply) Code(c *codec.Coder) {
+	m.Statements.Code(c)
+	codec.Uint(c, &m.Last)
 }

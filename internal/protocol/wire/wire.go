@@ -14,7 +14,7 @@ import (
 )
 
 // Protocol is the ALPN name of this version of the peer protocol.
-const Protocol = "qcmesh-peer/10"
+const Protocol = "qcmesh-peer/11"
 
 // Message is one of this package's message types.
 type Message interface {
@@ -79,6 +79,9 @@ const (
 	kindRangeRead
 	kindRangeReply
 	kindPing
+	kindStatementEnd
+	kindStatementPull
+	kindStatementPullReply
 )
 
 var constructors = [...]func() Message{
@@ -131,6 +134,9 @@ var constructors = [...]func() Message{
 	kindRangeRead:          construct[RangeRead],
 	kindRangeReply:         construct[RangeReply],
 	kindPing:               construct[Ping],
+	kindStatementEnd:       construct[StatementEnd],
+	kindStatementPull:      construct[StatementPull],
+	kindStatementPullReply: construct[StatementPullReply],
 }
 
 func construct[T any, P interface {

@@ -100,7 +100,7 @@ func TestDecodeRejectsTruncatedAndUnknownMessages(t *testing.T) {
 }
 
 func TestEncodingChangesOnlyWithProtocolVersion(t *testing.T) {
-	const expected = "qcmesh-peer/10 f4f36245e604b4cb1cb89cc2ff67fe33"
+	const expected = "qcmesh-peer/11 e7995d48d3ad98ac01e7322da41ee339"
 	hash := sha256.New()
 	for _, message := range buildSamples() {
 		hash.Write(encodeMessage(message))

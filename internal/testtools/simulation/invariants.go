@@ -181,7 +181,7 @@ func (k *checker) checkSettled() error {
 		return fmt.Errorf("barrier %d is pending", pending[0].ID)
 	}
 	for _, history := range k.histories {
-		if err := k.checkRecordSettled(history.key); err != nil {
+		if err := cmp.Or(k.checkRecordSettled(history.key), k.checkStatementsSettled(history)); err != nil {
 			return err
 		}
 	}
@@ -216,6 +216,41 @@ func (k *checker) checkRecordSettled(key certificate.Key) error {
 	}
 	if missing := first.GetConflicting() &^ epoch.Quarantined; missing != 0 {
 		return fmt.Errorf("member %d has a conflict for %s, but is not quarantined", missing.First(), key)
+	}
+	return nil
+}
+
+// checkStatementsSettled requires stored evidence against each signer that has two digests for the key
+// in its owners' records and lists of statements without a record, taken together.
+func (k *checker) checkStatementsSettled(history *keyHistory) error {
+	key, epoch := history.key, k.findEpoch(history.key)
+	if epoch == nil || history.equivocators&^k.stored.accused == 0 {
+		return nil
+	}
+	signersByDigest := map[certificate.Digest]signerSet{}
+	for _, owner := range k.mesh.getOwners(k.locateKey(key)) {
+		for _, listed := range owner.findVoter().verifier.Replica.GetStatements().ListCertificates(key) {
+			for _, signed := range listed.Signatures {
+				if !listed.IsUnverified {
+					signersByDigest[listed.HeadDigest] |= findSignerByKey(signed.PublicKey)
+				}
+			}
+		}
+		if epoch.IsPruned(key.Round) {
+			continue
+		}
+		for _, set := range k.loadDurableRecord(owner.current, key).Sets {
+			for index := range set.Members.All() {
+				signersByDigest[set.Digest] |= findSignerByKey(epoch.Members[index].PublicKey)
+			}
+		}
+	}
+	var seen, conflicting signerSet
+	for _, signed := range signersByDigest {
+		seen, conflicting = seen|signed, conflicting|seen&signed
+	}
+	if missing := conflicting &^ k.stored.accused; missing != 0 {
+		return fmt.Errorf("the owners store two statements of signer %d for %s, but it is not quarantined", missing.First(), key)
 	}
 	return nil
 }

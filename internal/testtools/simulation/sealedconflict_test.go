@@ -24,11 +24,7 @@ func TestConflictOnAKeyWithoutARecordBecomesEvidence(t *testing.T) {
 				client := s.addConnectedService(serviceConfig{})
 				prepare(s)
 				s.runFor(longWait)
-				for _, n := range s.nodes {
-					for v, isAllowed := n.getProcess().verifier, true; isAllowed; {
-						isAllowed = v.Coordinator.Policy.GetAccount("client").ConsumeSealedWrite(v.Now.Add(longWait))
-					}
-				}
+				exhaustSealedWrites(s.nodes...)
 				s.requireReason(s.nodes[0].getProcess().submit(certificateX), certificate.ReasonSealed)
 				client.addCut(cut{nodes: s.nodes[:1]})
 				s.requireReason(client.submit(certificateY), certificate.ReasonSealed)
@@ -129,9 +125,7 @@ func TestConflictBeyondTheQuotaMeetsTheRecordThatItsCoordinatorLacks(t *testing.
 		s.requireReason(s.nodes[0].getProcess().submit(certificateX), certificate.ReasonQuorumMet)
 		s.applyUpdate(&registry.Update{Seals: buildPruneUpdate(registry.AllRounds).Seals})
 		s.runFor(longWait)
-		for v, isAllowed := laggard.getProcess().verifier, true; isAllowed; {
-			isAllowed = v.Coordinator.Policy.GetAccount("client").ConsumeSealedWrite(v.Now.Add(longWait))
-		}
+		exhaustSealedWrites(laggard)
 		s.requireReason(laggard.getProcess().submit(certificateY), certificate.ReasonSealed)
 		s.network.removeFilters()
 		s.expectQuarantined(certificateX.valid & certificateY.valid)
