@@ -555,6 +555,7 @@ Decisions:
 
 Bugs:
 
+- [A wrong history path signed two digests](bugs/wrong-history-path-signs-twice.md)
 - [Concurrent commands lost signatures, proofs and receipts](bugs/concurrent-output-files.md)
 - [A cosigner signed for the wrong mesh](bugs/cosigner-mesh-name.md)
 - [Common exports of keys and certificates were neither read nor named](bugs/key-file-formats.md)

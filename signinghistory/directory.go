@@ -53,13 +53,27 @@ func openDirectory(ctx context.Context, directory string) (isNew bool, err error
 			isNew = true
 			return createHistory(directory)
 		}
-		if err := checkDirectory(directory); err != nil {
-			return err
-		}
-		// The creator may have been killed between the rename of the format file and its sync.
-		return syncDirectory(directory)
+		return checkCreatedDirectory(directory)
 	})
 	return isNew, err
+}
+
+// openExistingDirectory is openDirectory for a directory that must have a history.
+func openExistingDirectory(ctx context.Context, directory string) (isNew bool, err error) {
+	if _, err := os.Lstat(filepath.Join(directory, formatName)); errors.Is(err, fs.ErrNotExist) {
+		return false, ErrMissing
+	} else if err != nil {
+		return false, err
+	}
+	return false, runLocked(ctx, directory, func() error { return checkCreatedDirectory(directory) })
+}
+
+// checkCreatedDirectory also syncs directory, whose creator may have been killed between the rename of the format file and its sync.
+func checkCreatedDirectory(directory string) error {
+	if err := checkDirectory(directory); err != nil {
+		return err
+	}
+	return syncDirectory(directory)
 }
 
 // checkDirectory checks the version, and that no shard is lost.

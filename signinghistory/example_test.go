@@ -15,6 +15,7 @@ import (
 
 func Example() {
 	// An approver uses a directory that lasts, such as that of GetDefaultDirectory.
+	// Open creates the history. Every later start calls OpenExisting, which fails if it is lost.
 	directory, err := os.MkdirTemp("", "signing-history-")
 	if err != nil {
 		log.Fatal(err)

@@ -20,6 +20,9 @@ const DirectoryVariable = "QCMESH_SIGNING_HISTORY"
 // ErrDamaged reports a history that may have lost a digest, and so permits no signature.
 var ErrDamaged = errors.New("the signing history is damaged")
 
+// ErrMissing reports a directory without a history, such as the mount point of a volume that is not mounted.
+var ErrMissing = errors.New("the directory has no signing history")
+
 // ConflictError reports that the history has another digest for the same signer and decision key.
 type ConflictError struct {
 	Mesh string
@@ -67,14 +70,24 @@ func GetDefaultDirectory() (string, error) {
 }
 
 // Open opens the history in directory, and creates one if directory is missing or empty.
-// ctx bounds the wait for the history's lock.
-func Open(ctx context.Context, directory string) (_ *History, err error) {
+// A lost volume or a wrong path looks the same, so call it only to set up a key that has never signed,
+// and otherwise OpenExisting. ctx bounds the wait for the history's lock.
+func Open(ctx context.Context, directory string) (*History, error) {
+	return openHistoryWith(ctx, directory, openDirectory)
+}
+
+// OpenExisting is Open that creates nothing. Without a history in directory, its error wraps ErrMissing.
+func OpenExisting(ctx context.Context, directory string) (*History, error) {
+	return openHistoryWith(ctx, directory, openExistingDirectory)
+}
+
+func openHistoryWith(ctx context.Context, directory string, open func(context.Context, string) (isNew bool, err error)) (_ *History, err error) {
 	if directory == "" {
 		return nil, errors.New("the directory of the signing history is empty, expected a path")
 	}
 	history := &History{}
 	if history.directory, err = filepath.Abs(directory); err == nil {
-		history.isNew, err = openDirectory(ctx, history.directory)
+		history.isNew, err = open(ctx, history.directory)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open signing history %s: %w", directory, err)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,18 +20,24 @@ const historyLockTimeout = 30 * time.Second
 type historyOptions struct {
 	directory          string
 	allowsEquivocation bool
+	allowsCreation     bool
 }
 
 func (h *historyOptions) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&h.directory, "history", "", "`directory` of the signing history (default $"+signinghistory.DirectoryVariable+", else ~/.qcmesh/signing-history)")
+	flags.BoolVar(&h.allowsCreation, "create-history", false, "create the history that --history or the variable names; only for the keys' first signature")
 	flags.BoolVar(&h.allowsEquivocation, "allow-equivocation", false, "sign a second digest for a round, which quarantines the key; for tests")
 }
 
 // resolveDirectory applies the default. An empty --history, as from an unset variable, does not select it.
+// Only the history in the home directory is created unasked: any other may be on a volume that is not mounted.
 func (h *historyOptions) resolveDirectory(command *cobra.Command) (err error) {
 	if !command.Flags().Changed("history") {
 		h.directory, err = signinghistory.GetDefaultDirectory()
+		h.allowsCreation = h.allowsCreation || os.Getenv(signinghistory.DirectoryVariable) == ""
+	} else if h.allowsCreation && !filepath.IsAbs(h.directory) {
+		return fmt.Errorf("--history is %q, expected a path that is absolute with --create-history, so that each working directory gives the same history", h.directory)
 	}
 	return err
 }
@@ -39,7 +47,11 @@ func (h *historyOptions) resolveDirectory(command *cobra.Command) (err error) {
 func (h *historyOptions) recordDigest(signed *certificate.Certificate, mesh string, signers []certificate.PublicKey) error {
 	ctx, cancel := context.WithTimeout(context.Background(), historyLockTimeout)
 	defer cancel()
-	history, err := signinghistory.Open(ctx, h.directory)
+	open := signinghistory.OpenExisting
+	if h.allowsCreation {
+		open = signinghistory.Open
+	}
+	history, err := open(ctx, h.directory)
 	if err != nil {
 		return explainHistoryError(err)
 	}
@@ -56,6 +68,8 @@ func explainHistoryError(err error) error {
 		return nil
 	case isConflict:
 		return fmt.Errorf("%w; a second digest would quarantine the key permanently, so sign this release under a new round", err)
+	case errors.Is(err, signinghistory.ErrMissing):
+		return fmt.Errorf("%w; check the path, and that its volume is mounted. For keys that have never signed, pass --create-history once", err)
 	case errors.Is(err, context.DeadlineExceeded):
 		return fmt.Errorf("%w; another process has held it for %s, so repeat the command once that process has ended", err, historyLockTimeout)
 	}

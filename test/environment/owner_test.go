@@ -38,7 +38,7 @@ func TestRootKeepsTheOwnerOfEveryFile(t *testing.T) {
 	mesh.RunCommand(0, "identity", "issue", "payments", "--output", getPath("services/payments"))
 	mesh.RunCommand(0, "evidence", "export", "--output", getPath("evidence.jsonl"))
 	mesh.RunCommand(0, "keygen", "--output", getPath("signer.pem"))
-	mesh.RunCommand(0, "sign", getPath("signer.pem"), "--history", getPath("history"), "--mesh=local", "--committee=eur", "--epoch=1", "--round=1",
+	mesh.RunCommand(0, "sign", getPath("signer.pem"), "--create-history", "--history", getPath("history"), "--mesh=local", "--committee=eur", "--epoch=1", "--round=1",
 		"--payload", getPath("client/config.json"), "--output", getPath("certificate.json"))
 	mesh.RunCommand(0, "identity", "renew")
 	mesh.StopNodes(5)

@@ -18,7 +18,7 @@ import (
 const conflictText = "is already recorded"
 
 func listHistorySignArguments(historyDirectory, message string, arguments ...string) []string {
-	return append([]string{"sign", "--committee=eur", "--epoch=1", "--round=1", "--history", historyDirectory, "--message", message}, arguments...)
+	return append([]string{"sign", "--committee=eur", "--epoch=1", "--round=1", "--create-history", "--history", historyDirectory, "--message", message}, arguments...)
 }
 
 // requireSignFailure requires that the command prints expectedError, and nothing to standard output.
@@ -49,6 +49,23 @@ func TestSignRefusesASecondDigest(t *testing.T) {
 	cosign := []string{"sign", "--history", history, "--certificate", secondPath, keyPath}
 	requireSignFailure(t, "under a new round", cosign)
 	meshtest.RunCommand(t, exitSuccess, append(cosign, "--allow-equivocation")...).RequireText(`"signature"`)
+}
+
+func TestSignCreatesANamedHistoryOnlyOnRequest(t *testing.T) {
+	t.Parallel()
+	mountPoint, keyPath := t.TempDir(), generateKeyFile(t)
+	for _, history := range []string{mountPoint, filepath.Join(mountPoint, "history"), "~/history"} {
+		requireSignFailure(t, "--create-history once", []string{"sign", "--committee=eur", "--epoch=1", "--round=1", "--message=second", "--history=" + history, keyPath})
+	}
+	requireSignFailure(t, "absolute", listHistorySignArguments("~/history", "second", keyPath))
+	command := exec.CommandContext(meshtest.NewContext(t), meshtest.GetExecutable(t), "sign", "--committee=eur", "--epoch=1", "--round=1", "--message=second", keyPath)
+	command.Env = append(os.Environ(), signinghistory.DirectoryVariable+"="+mountPoint)
+	if output, err := command.CombinedOutput(); err == nil || !strings.Contains(string(output), "--create-history once") {
+		t.Errorf("error is %v and output is %q, expected a failure for the variable's empty directory", err, output)
+	}
+	entries, err := os.ReadDir(mountPoint)
+	meshtest.RequireNoError(t, err)
+	meshtest.RequireEqual(t, "file count in the mount point", len(entries), 0)
 }
 
 func TestDefaultHistoryCoversEveryCopyOfAKey(t *testing.T) {

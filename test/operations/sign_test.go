@@ -12,7 +12,7 @@ import (
 )
 
 func newSignProcess(t *testing.T, arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(meshtest.NewContext(t), meshtest.GetExecutable(t), "sign", "--committee", "eur", "--epoch", "1", "--round", "1", "--history", t.TempDir())
+	command := exec.CommandContext(meshtest.NewContext(t), meshtest.GetExecutable(t), "sign", "--committee", "eur", "--epoch", "1", "--round", "1", "--create-history", "--history", t.TempDir())
 	command.Dir, command.Args = t.TempDir(), append(command.Args, arguments...)
 	return command
 }

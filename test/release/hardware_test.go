@@ -23,7 +23,10 @@ func runScript(t *testing.T, directory, script string, programs ...string) strin
 		require.Program(t, program)
 	}
 	path := "PATH=" + filepath.Dir(meshtest.GetExecutable(t)) + ":" + os.Getenv("PATH")
-	history := signinghistory.DirectoryVariable + "=" + filepath.Join(directory, "signing-history")
+	historyDirectory := filepath.Join(directory, "signing-history")
+	_, err := signinghistory.Open(t.Context(), historyDirectory)
+	meshtest.RequireNoError(t, err)
+	history := signinghistory.DirectoryVariable + "=" + historyDirectory
 	return runProgram(t, directory, 0, "env", path, history, "bash", "-euo", "pipefail", "-c", script)
 }
 

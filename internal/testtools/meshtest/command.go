@@ -49,7 +49,9 @@ func runTests(m *testing.M, class testlock.Class) (err error) {
 		return err
 	}
 	// All tests share this history instead of the user's. One that records a digest for any key needs its own.
-	if err := os.Setenv(signinghistory.DirectoryVariable, filepath.Join(buildDirectory, "signing-history")); err != nil {
+	historyDirectory := filepath.Join(buildDirectory, "signing-history")
+	_, err = signinghistory.Open(context.Background(), historyDirectory)
+	if err := errors.Join(err, os.Setenv(signinghistory.DirectoryVariable, historyDirectory)); err != nil {
 		return err
 	}
 	return errors.Join(testlock.Run(class, func() { m.Run() }), checkRaceReports(buildDirectory))

@@ -12,13 +12,13 @@ def cosign_after_interrupt(directory):
         subprocess.check_output(["./qcmesh", "keygen", "--output", f"{name}.pem"])
     os.chown("b.pem", 65534, 65534)
     sign = ["./qcmesh", "sign", "--mesh", "local", "--output", "release.json"]
-    subprocess.check_call([*sign, "--committee", "eur", "--epoch", "1", "--round", "1", "--message", "release", "--history", "history-a", "a.pem"], umask=0o022)
+    subprocess.check_call([*sign, "--committee", "eur", "--epoch", "1", "--round", "1", "--message", "release", "--create-history", "--history", os.path.abspath("history-a"), "a.pem"], umask=0o022)
     cosign = [*sign, "--certificate", "release.json"]
-    interrupted = subprocess.Popen([*cosign, "--history", "history-a", "-"], stdin=subprocess.PIPE, umask=0o022 if os.environ.get("CONTROL") else 0o077)
+    interrupted = subprocess.Popen([*cosign, "--create-history", "--history", os.path.abspath("history-a"), "-"], stdin=subprocess.PIPE, umask=0o022 if os.environ.get("CONTROL") else 0o077)
     time.sleep(2)
     interrupted.terminate()
     interrupted.communicate()
-    result = subprocess.run([*cosign, "--history", "history-b", "b.pem"], user=65534, group=65534, capture_output=True, text=True)
+    result = subprocess.run([*cosign, "--create-history", "--history", os.path.abspath("history-b"), "b.pem"], user=65534, group=65534, capture_output=True, text=True)
     if result.returncode != 0:
         return result.stderr.strip()
 

@@ -12,7 +12,7 @@ def run_test(directory):
     exporter = subprocess.Popen(["sh", "-c", "printf 'pay 100'; sleep 2; printf '000 EUR'"], stdout=subprocess.PIPE, process_group=0, preexec_fn=reset_signal)
     descriptor = exporter.stdout.fileno()
     command = subprocess.Popen([QCMESH, "sign", "--committee", "eur", "--epoch", "1", "--round", "1", "--payload", f"/dev/fd/{descriptor}",
-                                "--payload-size", "14", "--history", "history", "--output", "release.json", "a.pem"], cwd=directory, pass_fds=[descriptor], process_group=exporter.pid, preexec_fn=reset_signal)
+                                "--payload-size", "14", "--create-history", "--history", f"{directory}/history", "--output", "release.json", "a.pem"], cwd=directory, pass_fds=[descriptor], process_group=exporter.pid, preexec_fn=reset_signal)
     time.sleep(1)
     if not os.environ.get("CONTROL"):
         os.killpg(exporter.pid, signal.SIGINT)
