@@ -180,6 +180,8 @@ Decisions:
 
 Bugs:
 
+- [A removed member still counted in open epochs](bugs/removed-member-counts-in-open-epochs.md)
+- [The tutorial reported a canceled payment as paid](bugs/canceled-payment-is-reported-as-paid.md)
 - [Every container image had a `+dirty` version](bugs/dirty-image-version.md)
 - [A second restore reported a second registration that never happened](bugs/false-second-registration.md)
 - [Alerts stayed silent](bugs/missing-alerts.md)

@@ -11,7 +11,7 @@ CREATE TABLE payments (
   amount_cents INTEGER NOT NULL CHECK (amount_cents > 0),
   head_digest  TEXT NOT NULL, -- base64, as `qcmesh evidence exposure` prints it
   message      BLOB NOT NULL,
-  receipt      TEXT NOT NULL
+  receipt      TEXT NOT NULL  -- empty if the payment is canceled
 );
 CREATE INDEX payments_by_head_digest ON payments (head_digest);
 

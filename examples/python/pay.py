@@ -16,7 +16,7 @@ from verify import TIMEOUT_SECONDS, Gateway, RejectedError, check_certificate, c
 
 # The service, not the sender, decides which committee may approve a payment.
 COMMITTEE = "eur-settlement"
-EXIT_STATUSES = {"paid": 0, "already paid": 0, "do not pay": 1, "error": 2, "retry": 3, "reconcile": 4}
+EXIT_STATUSES = {"paid": 0, "already paid": 0, "do not pay": 1, "canceled": 1, "error": 2, "retry": 3, "reconcile": 4}
 
 
 def open_ledger(path, timeout_seconds):
@@ -29,11 +29,14 @@ def open_ledger(path, timeout_seconds):
 
 def find_earlier_outcome(ledger, payment):
     """Returns None if the ledger has no payment with this UETR."""
-    row = ledger.execute("SELECT uetr, debtor, creditor, amount_cents FROM payments WHERE uetr = ?", [payment.uetr]).fetchone()
+    row = ledger.execute("SELECT uetr, debtor, creditor, amount_cents, receipt FROM payments WHERE uetr = ?", [payment.uetr]).fetchone()
     if row is None:
         return None
-    if row != payment:
-        return "reconcile", f"the ledger has {Payment(*row)}"
+    earlier, receipt = Payment(*row[:-1]), row[-1]
+    if earlier != payment:
+        return "reconcile", f"the ledger has {earlier}"
+    if not receipt:  # only post_payment moves money, and it saves a receipt
+        return "canceled", payment.uetr
     return "already paid", payment.uetr
 
 
