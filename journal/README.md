@@ -375,12 +375,14 @@ Bugs:
 Decisions:
 
 - [A vote dated after its key's removal makes a receipt invalid](decisions/receipts-after-removal.md)
+- [A missing or older revocation file clears nothing](decisions/missing-revocation-file.md)
 - [Receipts](decisions/receipts.md)
 - [Approvers' signatures in receipts, and offline audits of the registry](decisions/offline-audits.md)
 - [Why a receipt doubles the CPU time](decisions/receipt-cost.md)
 
 Bugs:
 
+- [Revocations did not reach running clients, and a missing file made receipts valid](bugs/revocation-file-not-applied.md)
 - [Votes from both sides of a quarantine formed a receipt](bugs/receipt-across-a-quarantine.md)
 - [The documented receipt rules rejected receipts under a name-constrained CA](bugs/receipt-rules-constrained-names.md)
 - [A saved stream response was called invalid](bugs/stream-response-receipt.md)

@@ -1,6 +1,6 @@
 // Package receipt checks receipts offline, and reads and writes them as JSON. A
 // receipt proves that a majority of a key's owners saved an acceptance. The check
-// needs only the mesh's CA certificates, and no verifier or clock.
+// needs only the mesh's CA certificates and revoked nodes, and no verifier or clock.
 //
 //	checker, err := receipt.LoadChecker("ca.pem")
 //	saved, err := receipt.ReadFile("receipt.json")
@@ -48,7 +48,9 @@ type Checker struct {
 
 	authorities *x509.CertPool
 	revoked     credentials.RevokedNodes
-	mutex       sync.Mutex
+	// missingRevocations is the result of Check until a file that the CA file requires is loaded.
+	missingRevocations error
+	mutex              sync.Mutex
 	// nodeKeys has the verified delegations, by signing key.
 	nodeKeys map[certificate.PublicKey]*nodeKey
 }
@@ -64,7 +66,8 @@ func NewChecker(authorities *x509.CertPool) *Checker {
 
 // LoadChecker is NewChecker for a PEM file with one or more CA certificates. It takes
 // GenesisHash from that file or, if it names no mesh, from the cert.pem beside it. It also calls LoadRevokedNodes
-// for the revoked-nodes.json beside it or, for a file in a mesh's admin/, in that mesh's client/.
+// for the revoked-nodes.json beside it and, for a file in a mesh's admin/, in that mesh's client/. If a CA file from
+// after a node's removal has none, Check fails with ErrMissingRevocations until LoadRevokedNodes has succeeded.
 func LoadChecker(caPath string) (*Checker, error) {
 	trust, err := credentials.ReadTrust(caPath)
 	if err != nil {
@@ -72,7 +75,7 @@ func LoadChecker(caPath string) (*Checker, error) {
 	}
 	checker := NewChecker(trust.Pool)
 	checker.GenesisHash = trust.FindGenesisHash(filepath.Dir(caPath))
-	if err := checker.loadRevokedNodesOfCA(caPath); err != nil {
+	if err := checker.loadRevokedNodesOfCA(caPath, trust); err != nil {
 		return nil, err
 	}
 	return checker, nil

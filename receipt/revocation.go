@@ -3,7 +3,6 @@ package receipt
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 	"strings"
 	"time"
@@ -17,27 +16,47 @@ const (
 	minTimelyVoteCount = 2
 )
 
-// LoadRevokedNodes makes Check reject a vote that is dated after the removal of its key, according to
-// the revoked-nodes.json at path. It replaces an earlier file, and must not run concurrently with Check.
-func (c *Checker) LoadRevokedNodes(path string) (err error) {
-	c.revoked, err = credentials.ReadRevokedNodesFile(path)
+// ErrMissingRevocations is wrapped by the error for every receipt while a checker lacks the revoked-nodes.json that its CA file requires.
+var ErrMissingRevocations = errors.New("the mesh has revoked node keys, and " + credentials.RevokedNodesFile + " is missing")
+
+// LoadRevokedNodes makes Check reject a vote that is dated after the removal of its key, according to the revoked-nodes.json
+// at path. The revocations of earlier files stay in force, also after an error. It must not run concurrently with Check.
+func (c *Checker) LoadRevokedNodes(path string) error {
+	file, err := credentials.ReadRevokedNodesFile(path)
+	if err == nil {
+		c.addRevocations(file)
+	}
 	return err
 }
 
-// loadRevokedNodesOfCA loads the file in the directory of caPath or, for a mesh's admin directory, in that mesh's client directory.
-func (c *Checker) loadRevokedNodesOfCA(caPath string) error {
+func (c *Checker) addRevocations(file credentials.RevokedNodes) {
+	c.revoked.Join(file)
+	c.missingRevocations = nil
+}
+
+// loadRevokedNodesOfCA loads the file in the directory of caPath and, for a mesh's admin directory, that in the mesh's client directory.
+func (c *Checker) loadRevokedNodesOfCA(caPath string, trust *credentials.Trust) error {
 	directory, err := filepath.Abs(filepath.Dir(caPath))
 	if err != nil {
 		return err
 	}
-	err = c.LoadRevokedNodes(filepath.Join(directory, credentials.RevokedNodesFile))
-	if errors.Is(err, fs.ErrNotExist) && filepath.Base(directory) == "admin" {
-		err = c.LoadRevokedNodes(filepath.Join(directory, "..", "client", credentials.RevokedNodesFile))
+	if trust.HasRevocationNotice {
+		c.missingRevocations = fmt.Errorf("%w: put the current one beside %s", ErrMissingRevocations, caPath)
 	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+	directories := []string{directory}
+	if filepath.Base(directory) == "admin" {
+		directories = append(directories, filepath.Join(directory, "..", "client"))
 	}
-	return err
+	for _, directory := range directories {
+		file, isPresent, err := credentials.FindRevokedNodesFile(directory)
+		if err != nil {
+			return err
+		}
+		if isPresent {
+			c.addRevocations(file)
+		}
+	}
+	return nil
 }
 
 // datedVote is a vote with the removal of its key, if isRemoved is set.
@@ -55,6 +74,9 @@ func (v datedVote) isRemovedBefore(instant time.Time) bool {
 
 // checkRemovals fails for a vote that was signed after its key's removal. keys has the key of each vote.
 func (c *Checker) checkRemovals(votes []certificate.ReceiptVote, keys []*nodeKey) error {
+	if c.missingRevocations != nil {
+		return c.missingRevocations
+	}
 	var late, timely []datedVote
 	for index, key := range keys {
 		vote := datedVote{key: key}

@@ -2,6 +2,7 @@ package receipt_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -79,5 +80,25 @@ func TestRemovalAllowsForAClockThatWasAhead(t *testing.T) {
 				t.Errorf("the error is %v, expected %q", err, test.expectedError)
 			}
 		})
+	}
+}
+
+func TestNoLaterFileClearsACheckersRevocation(t *testing.T) {
+	issuer, caPath := newCA(t)
+	signed, checker := newDraft(issuer.WithLayout(topology.Layout{Replicas: 6}), 6, 0, 1, 2, 3).signVotes(t), loadChecker(t, caPath)
+	writeFile := func(removalTime time.Time) string {
+		return meshtest.WriteFile(t, credentials.RevokedNodesFile, fmt.Sprintf(
+			`{"formatVersion": 1, "minKeyGenerations": {"node-0": 1}, "removalTimes": {"node-0": {"1": %q}}}`, removalTime.Format(time.RFC3339)))
+	}
+	require.NoError(t, checker.Check(signed))
+	require.NoError(t, checker.LoadRevokedNodes(writeFile(signed.Votes[0].Time.Add(-time.Hour))))
+	for path, isReadable := range map[string]bool{
+		caPath + ".missing":                                         false,
+		meshtest.WriteFile(t, "damaged.json", "{"):                  false,
+		meshtest.WriteFile(t, "older.json", `{"formatVersion": 1}`): true,
+		writeFile(signed.Votes[0].Time.Add(time.Hour)):              true,
+	} {
+		require.Equal(t, "the success of loading "+path, checker.LoadRevokedNodes(path) == nil, isReadable)
+		require.ErrorContains(t, checker.Check(signed), "vote of node-0")
 	}
 }

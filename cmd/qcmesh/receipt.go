@@ -91,7 +91,7 @@ func newReceiptVerifyCommand(global *globalOptions) *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 	}
 	caPath := command.Flags().String("ca", "", "`file` with the mesh's CA certificates, such as ca.pem of any identity")
-	revokedPath := command.Flags().String("revoked-nodes", "", "reject votes dated after their key's removal in this `file` (default: the revoked-nodes.json that belongs to --ca)")
+	revokedPath := command.Flags().String("revoked-nodes", "", "reject votes dated after their key's removal in this `file`, as in the revoked-nodes.json that belongs to --ca")
 	meshName := command.Flags().String("mesh", "", "also require this mesh name")
 	replicas := command.Flags().Uint8("replicas", 0, "also require this group size (default: as the node certificates state)")
 	genesisHash := command.Flags().BytesHex("genesis-hash", nil, "the mesh's genesis `hash`, in hexadecimal (default: from the CA file, or the cert.pem beside it)")

@@ -73,6 +73,10 @@ func Serve(ctx context.Context, listener, metricsListener net.Listener, config c
 		}
 	})
 
+	if internals.Revocations != nil {
+		background.Go(func() { logRevocationErrors(ctx, internals.Revocations, logger) })
+	}
+
 	metrics := newCallMetrics()
 	if metricsListener != nil {
 		logger.Info("serving metrics", "address", metricsListener.Addr().String())

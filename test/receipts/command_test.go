@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -86,6 +87,8 @@ func TestReceiptsOutliveRenewalPruningReplacementAndTheMesh(t *testing.T) {
 	meshtest.RequireNoError(t, err)
 
 	caPath := meshtest.WriteFile(t, "ca.pem", readFile(t, getCAPath(mesh)))
+	revoked := readFile(t, filepath.Join(meshdirectory.GetClientDirectory(mesh.Directory), "revoked-nodes.json"))
+	meshtest.RequireNoError(t, os.WriteFile(filepath.Join(filepath.Dir(caPath), "revoked-nodes.json"), []byte(revoked), 0o600))
 	windowsPath := meshtest.WriteFile(t, "windows.json", "\uFEFF"+strings.ReplaceAll(saved, "\n", "\r\n"))
 	meshtest.RunCommand(t, exitSuccess, "receipt", "verify", receiptPath, responsePath, windowsPath, laterPath, "--ca", caPath).RequireText(
 		`valid: mesh "local" accepted committee "eur" epoch 1 round 1 Head digest `+signed.HeadDigest.String(), "Requested by client",

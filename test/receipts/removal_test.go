@@ -112,3 +112,27 @@ func TestRevocationMeasuresTheClockOfARunningNode(t *testing.T) {
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "clock leads", file.ClockLeadsMs, map[string]map[topology.KeyGeneration]int64{"node-5": {file.MinKeyGenerations["node-5"]: 0}})
 }
+
+func TestMissingRevocationFileMakesNoReceiptValid(t *testing.T) {
+	t.Parallel()
+	mesh, path := meshtest.StartMesh(t, 6), filepath.Join(t.TempDir(), "receipt.json")
+	signed := meshtest.SignFirst(mesh.RegisterCommittee("eur"), 1)
+	mesh.RunCommand(exitSuccess, "verify", meshtest.WriteFile(t, "certificate.json", formatCertificate(signed)), "--receipt", path)
+	mesh.RunCommand(exitSuccess, "identity", "revoke", "node-5", "--force")
+	mesh.RunCommand(exitSuccess, "ca", "add")
+	issued := t.TempDir()
+	mesh.RunCommand(exitSuccess, "identity", "issue", "bank/payments", "--output", issued)
+
+	admin, revokedPath := meshdirectory.GetAdminDirectory(mesh.Directory), filepath.Join(t.TempDir(), "copy.json")
+	meshtest.RequireNoError(t, os.Rename(filepath.Join(admin, credentials.RevokedNodesFile), revokedPath))
+	for _, directory := range []string{issued, meshdirectory.GetClientDirectory(mesh.Directory)} {
+		meshtest.RequireNoError(t, os.Remove(filepath.Join(directory, credentials.RevokedNodesFile)))
+	}
+	for _, caPath := range []string{
+		getCAPath(mesh), filepath.Join(issued, "ca.pem"), filepath.Join(admin, "ca.pem"), filepath.Join(admin, "receipt-ca.pem"),
+		filepath.Join(mesh.Directory, "nodes", "node-0", "ca.pem"),
+	} {
+		meshtest.RunCommand(t, exitNegative, "receipt", "verify", path, "--ca", caPath).RequireText("revoked-nodes.json is missing")
+		meshtest.RunCommand(t, exitSuccess, "receipt", "verify", path, "--ca", caPath, "--revoked-nodes", revokedPath)
+	}
+}

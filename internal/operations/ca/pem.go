@@ -4,6 +4,7 @@ import (
 	"crypto"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"path/filepath"
 	"slices"
 
@@ -39,10 +40,32 @@ func WriteTrust(directory string, trust *credentials.Trust) error {
 }
 
 // writeTrustFile names the mesh if a CA is external, because that CA may also serve other meshes.
+// It writes the revocation notice if the previous file had it, or if the directory has revocations.
 func writeTrustFile(path string, trust *credentials.Trust) error {
+	previous, err := credentials.ReadTrust(path)
+	hasNotice := err == nil && previous.HasRevocationNotice || atomicfile.IsPresent(filepath.Join(filepath.Dir(path), credentials.RevokedNodesFile))
+	return writeTrustWithNotice(path, trust, hasNotice)
+}
+
+// AddRevocationNotice makes a receipt checker reject the CA files of directory, and their later copies, unless it has
+// the revoked nodes too. It skips a file that no checker can read. The caller must sync the directory.
+func AddRevocationNotice(directory string) (err error) {
+	for _, name := range []string{credentials.CAFile, HistoryFile} {
+		path := filepath.Join(directory, name)
+		if trust, readErr := credentials.ReadTrust(path); readErr == nil && !trust.HasRevocationNotice {
+			err = errors.Join(err, writeTrustWithNotice(path, trust, true))
+		}
+	}
+	return err
+}
+
+func writeTrustWithNotice(path string, trust *credentials.Trust, hasRevocationNotice bool) error {
 	var preamble []byte
 	if trust.MeshURI != "" && slices.ContainsFunc(trust.Certificates, func(issuer *x509.Certificate) bool { return !credentials.IsOwnCA(issuer) }) {
 		preamble = []byte("# " + trust.MeshURI + "\n")
+	}
+	if hasRevocationNotice {
+		preamble = append(preamble, credentials.RevocationNotice+"\n"...)
 	}
 	return writeWithPreamble(path, preamble, trust.Certificates)
 }

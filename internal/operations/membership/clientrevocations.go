@@ -40,13 +40,13 @@ func (a *Manager) FetchSignedBooks(ctx context.Context) (books []*topology.Addre
 	return books
 }
 
-// dropAbandonedRevocations removes from the mesh's client directory the revocations that no node has.
+// dropAbandonedRevocations removes from the mesh's revocation files the revocations that no node has.
 // It does nothing while a node with a valid key is silent, because that node may have them.
 func (a *Manager) dropAbandonedRevocations(statuses []meshclient.StatusReply) error {
 	if a.hasSilentNode(statuses) {
 		return nil
 	}
-	return a.Mesh.UpdateClientRevocations()
+	return a.Mesh.UpdateRevocationFiles()
 }
 
 // hasSilentNode reports whether a node with a valid key has not answered.
@@ -56,15 +56,15 @@ func (a *Manager) hasSilentNode(statuses []meshclient.StatusReply) bool {
 	})
 }
 
-// JoinPossibleGenerations is JoinReportedGenerations with the revocations of the mesh's client directory, if a silent node may have them.
+// JoinPossibleGenerations is JoinReportedGenerations with the entries of the mesh's revocation files, if a silent node may have them.
 func (a *Manager) JoinPossibleGenerations(statuses []meshclient.StatusReply) map[topology.NodeID]topology.KeyGeneration {
 	generations := a.JoinReportedGenerations(statuses)
 	if !a.hasSilentNode(statuses) {
 		return generations
 	}
 	// An unreadable file must not keep a stolen authority key valid.
-	listed, _ := credentials.ReadRevokedNodes(meshdirectory.GetClientDirectory(a.Mesh.Directory))
-	for name, generation := range listed {
+	recorded, _ := meshdirectory.ReadRecordedRevocations(a.Mesh.Directory)
+	for name, generation := range recorded.MinKeyGenerations {
 		if node, _ := topology.ParseNodeID(name); generation <= topology.GetMaxKeyGeneration(a.Mesh.AddressBook.Version) {
 			generations[node] = max(generations[node], generation)
 		}

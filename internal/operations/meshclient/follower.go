@@ -15,6 +15,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
+	"github.com/wilhaven/qcmesh/internal/rpc/router"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -48,6 +49,9 @@ func (f *follower) loadFiles() error {
 			return fmt.Errorf("load the mesh in directory %s: %w", f.meshDirectory, err)
 		}
 		f.tlsConfig, f.directoryEndpoints = config.TLS, config.Endpoints
+		for name, minGeneration := range router.FindAttachedRevocations(config.TLS).LoadMinGenerations() {
+			f.revocations.RevokeBelow(name, minGeneration)
+		}
 		return nil
 	}
 	mesh, err := meshdirectory.LoadMesh(f.meshDirectory)

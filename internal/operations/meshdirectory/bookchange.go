@@ -14,6 +14,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
@@ -73,11 +74,16 @@ func (m *Mesh) changeAddressBookAs(signer authority.Signer, change func(*bookCha
 	if err := m.UpdateClientDirectory(); err != nil {
 		return err
 	}
-	return parallel.RunEach(m.ListNodes(), func(id topology.NodeID) error {
-		if directory := config.GetNodeDirectory(m.Directory, id); atomicfile.IsPresent(directory) {
-			return m.writeAddressBook(directory)
+	hasRevocations := atomicfile.IsPresent(filepath.Join(adminDirectory, credentials.RevokedNodesFile))
+	return parallel.RunEach(m.ListNodes(), func(id topology.NodeID) (err error) {
+		directory := config.GetNodeDirectory(m.Directory, id)
+		if !atomicfile.IsPresent(directory) {
+			return nil
 		}
-		return nil
+		if hasRevocations {
+			err = ca.AddRevocationNotice(directory)
+		}
+		return errors.Join(err, m.writeAddressBook(directory))
 	})
 }
 

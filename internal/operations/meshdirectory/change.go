@@ -114,8 +114,11 @@ func (c *bookChange) chooseReplacementAddress(previous topology.Address, host Ho
 	return address, cmp.Or(err, c.checkReachable(host))
 }
 
-// UpdateClientDirectory writes the address book's endpoints and revocations to the mesh's client directory, if there is one.
+// UpdateClientDirectory writes the address book's endpoints to the mesh's client directory, if there is one, after UpdateRevocationFiles.
 func (m *Mesh) UpdateClientDirectory() error {
+	if err := m.UpdateRevocationFiles(); err != nil {
+		return err
+	}
 	if directory := GetClientDirectory(m.Directory); atomicfile.IsPresent(directory) {
 		return m.writeClientSettings(directory, credentials.RoleClient)
 	}

@@ -27,6 +27,9 @@ func (m *Mesh) IssueClient(directory, name string) error {
 		if err := atomicfile.MakeDirectory(m.GetIssuedIdentities().getMarker(name), 0o700); err != nil {
 			return err
 		}
+		if err := m.writeRevokedNodes(directory); err != nil {
+			return err
+		}
 		if err := m.writeClientSettings(directory, credentials.FromName(name).Role); err != nil {
 			return err
 		}

@@ -1,12 +1,6 @@
 package meshdirectory
 
-import (
-	"path/filepath"
-
-	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
-	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
-)
+import "github.com/wilhaven/qcmesh/internal/model/topology"
 
 // RevokeNode writes an address book that revokes every key of node id.
 func (m *Mesh) RevokeNode(id topology.NodeID) error {
@@ -45,13 +39,4 @@ func (m *Mesh) ConfirmStopped(ids []topology.NodeID) error {
 		}
 		return nil
 	})
-}
-
-// UpdateClientRevocations writes the revocations of the mesh's client directory again, if it has any.
-func (m *Mesh) UpdateClientRevocations() error {
-	directory := GetClientDirectory(m.Directory)
-	if !atomicfile.IsPresent(filepath.Join(directory, credentials.RevokedNodesFile)) {
-		return nil
-	}
-	return m.Reports.writeRevokedNodes(m.Directory, directory, &m.AddressBook)
 }

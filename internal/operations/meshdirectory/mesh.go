@@ -95,9 +95,6 @@ func (m *Mesh) writeClientSettings(clientDirectory string, role credentials.Role
 			settings.Endpoints = append(settings.Endpoints, address.API)
 		}
 	}
-	if err := m.Reports.writeRevokedNodes(m.Directory, clientDirectory, &m.AddressBook); err != nil {
-		return err
-	}
 	if err := writeSettings(clientDirectory, settings); err != nil {
 		return err
 	}

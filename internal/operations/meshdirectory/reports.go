@@ -1,14 +1,15 @@
 package meshdirectory
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
@@ -35,14 +36,22 @@ func (r *NodeReports) waitForNextClockGeneration() topology.KeyGeneration {
 	return topology.GetClockGeneration(r.readClock())
 }
 
-// listRevocationsBeyondBook returns those of FetchedBooks and of the mesh's client directory.
-// If the address book is current, it keeps of the latter only what nodes report.
-func (r *NodeReports) listRevocationsBeyondBook(meshDirectory string) (map[string]topology.KeyGeneration, error) {
-	// Damaged content has no revocations to keep, and must not block a new one.
-	listed, err := credentials.ReadRevokedNodes(GetClientDirectory(meshDirectory))
-	if errors.As(err, new(*fs.PathError)) && !r.IsAddressBookCurrent {
-		return nil, err
+// ReadRecordedRevocations joins the revocation files of the admin and client directories of meshDirectory, so either may be lost.
+// With an error, it still returns the content of the other file. Damaged content has no revocations to keep, and is no error.
+func ReadRecordedRevocations(meshDirectory string) (recorded credentials.RevokedNodes, err error) {
+	for _, directory := range []string{GetAdminDirectory(meshDirectory), GetClientDirectory(meshDirectory)} {
+		file, _, readErr := credentials.FindRevokedNodesFile(directory)
+		if errors.As(readErr, new(*fs.PathError)) {
+			err = errors.Join(err, readErr)
+		}
+		recorded.Join(file)
 	}
+	return recorded, err
+}
+
+// listRevocationsBeyondBook returns those of FetchedBooks and of listed.
+// If the address book is current, it keeps of the latter only what nodes report.
+func (r *NodeReports) listRevocationsBeyondBook(listed map[string]topology.KeyGeneration) map[string]topology.KeyGeneration {
 	known := map[string]topology.KeyGeneration{}
 	raise := func(name string, generation topology.KeyGeneration) {
 		if generation > known[name] {
@@ -60,27 +69,40 @@ func (r *NodeReports) listRevocationsBeyondBook(meshDirectory string) (map[strin
 			raise(id.String(), address.Keys.MinGeneration)
 		}
 	}
-	return known, nil
+	return known
 }
 
-// writeRevokedNodes removes the file if no key is revoked.
-func (r *NodeReports) writeRevokedNodes(meshDirectory, clientDirectory string, book *topology.AddressBook) error {
-	path := filepath.Join(clientDirectory, credentials.RevokedNodesFile)
-	known, err := r.listRevocationsBeyondBook(meshDirectory)
+// writeRevokedNodes creates no file in directory while no key is revoked. The caller must sync directory.
+func (m *Mesh) writeRevokedNodes(directory string) error {
+	recorded, err := ReadRecordedRevocations(m.Directory)
+	if err != nil && !m.Reports.IsAddressBookCurrent {
+		return err
+	}
+	// A removal that is not recorded gets the present time, which rejects no valid receipt.
+	file := recorded.BuildSuccessor(&m.AddressBook, m.Reports.listRevocationsBeyondBook(recorded.MinKeyGenerations), m.Reports.readClock(), m.Reports.NodeClocks)
+	path := filepath.Join(directory, credentials.RevokedNodesFile)
+	if len(file.MinKeyGenerations) == 0 && !atomicfile.IsPresent(path) {
+		return nil
+	}
+	content, err := file.Format()
 	if err != nil {
 		return err
 	}
-	// Without an earlier file every removal gets the present time, which rejects no valid receipt.
-	earlier, _ := credentials.ReadRevokedNodesFile(filepath.Join(GetClientDirectory(meshDirectory), credentials.RevokedNodesFile))
-	content, err := earlier.FormatSuccessor(book, known, r.readClock(), r.NodeClocks)
-	if err != nil {
+	// The notice is first, so a crash leaves no CA file that passes for one without revocations.
+	if err := ca.AddRevocationNotice(directory); err != nil {
 		return err
 	}
-	if content != nil {
-		return atomicfile.Write(path, content, 0o600)
-	}
-	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
+	return atomicfile.Write(path, content, 0o600)
+}
+
+// UpdateRevocationFiles writes the revocations to the admin directory, and to the mesh's client directory if there is one.
+func (m *Mesh) UpdateRevocationFiles() error {
+	for _, directory := range []string{GetAdminDirectory(m.Directory), GetClientDirectory(m.Directory)} {
+		if atomicfile.IsPresent(directory) {
+			if err := cmp.Or(m.writeRevokedNodes(directory), atomicfile.SyncDirectory(directory)); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }

@@ -18,8 +18,13 @@ const reloadInterval = time.Second
 // reload is the result of one reading of a directory's files.
 type reload struct {
 	time time.Time
-	file fs.FileInfo // of cert.pem, from before the reading; nil if it was missing
+	file fs.FileInfo // of cert.pem or the RevokedNodesFile, from before the reading; nil if it was missing
 	err  error
+}
+
+// isOutdated reports whether the files must be read again. file is the current state of r.file.
+func (r reload) isOutdated(file fs.FileInfo) bool {
+	return time.Since(r.time) >= reloadInterval || !isSameVersion(file, r.file)
 }
 
 // Condition reports what is wrong with credentials. Both errors are nil if nothing is.
@@ -67,7 +72,7 @@ func (c *Credentials) reloadIfDue() {
 	}
 	// If the file is missing, adoptFiles reports that.
 	file, _ := os.Stat(filepath.Join(c.directory, CertificateFile))
-	if time.Since(c.lastReload.time) >= reloadInterval || !isSameVersion(file, c.lastReload.file) {
+	if c.lastReload.isOutdated(file) {
 		c.lastReload = reload{time: time.Now(), file: file, err: c.adoptFiles()}
 	}
 }

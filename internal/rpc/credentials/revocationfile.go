@@ -1,13 +1,13 @@
 package credentials
 
 import (
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
 	"math"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -48,9 +48,9 @@ type Removal struct {
 	IsClockMeasured bool
 }
 
-// FormatSuccessor returns the content of the file that follows r, with the revocations of book
-// and known, or nil if there are none. A revocation that r lacks gets the time now, and the lead in clocks of the machine that it removes.
-func (r *RevokedNodes) FormatSuccessor(book *topology.AddressBook, known map[string]topology.KeyGeneration, now time.Time, clocks map[topology.NodeID]NodeClock) ([]byte, error) {
+// BuildSuccessor returns the file that follows r, with the revocations of book
+// and known. A revocation that r lacks gets the time now, and the lead in clocks of the machine that it removes.
+func (r *RevokedNodes) BuildSuccessor(book *topology.AddressBook, known map[string]topology.KeyGeneration, now time.Time, clocks map[topology.NodeID]NodeClock) RevokedNodes {
 	file := RevokedNodes{
 		FormatVersion: revokedNodesFormatVersion, MinKeyGenerations: map[string]topology.KeyGeneration{},
 		RemovalTimes: map[string]map[topology.KeyGeneration]time.Time{}, ClockLeadsMs: map[string]map[topology.KeyGeneration]int64{},
@@ -60,9 +60,6 @@ func (r *RevokedNodes) FormatSuccessor(book *topology.AddressBook, known map[str
 		if name := node.String(); address.Keys.MinGeneration > known[name] {
 			file.MinKeyGenerations[name] = address.Keys.MinGeneration
 		}
-	}
-	if len(file.MinKeyGenerations) == 0 {
-		return nil, nil
 	}
 	for name, minGeneration := range file.MinKeyGenerations {
 		times := map[topology.KeyGeneration]time.Time{minGeneration: now.UTC()}
@@ -81,7 +78,12 @@ func (r *RevokedNodes) FormatSuccessor(book *topology.AddressBook, known map[str
 			file.ClockLeadsMs[name] = leads
 		}
 	}
-	content, err := json.MarshalIndent(file, "", "  ")
+	return file
+}
+
+// Format returns the content of the file.
+func (r *RevokedNodes) Format() ([]byte, error) {
+	content, err := json.MarshalIndent(r, "", "  ")
 	return append(content, '\n'), err
 }
 
@@ -107,25 +109,50 @@ func (r *RevokedNodes) FindRemoval(node topology.NodeID, generation topology.Key
 	return Removal{slices.MinFunc(candidates, time.Time.Compare), time.Duration(leadMs) * time.Millisecond, isMeasured}, true
 }
 
-// ApplyRevokedNodes returns config with the restrictions of the RevokedNodesFile in directory, if there is one.
-func ApplyRevokedNodes(config *tls.Config, directory string) (*tls.Config, error) {
-	minGenerations, err := ReadRevokedNodes(directory)
-	if err != nil {
-		return nil, err
+// Join adds the revocations of other. A removal keeps the earlier of its two times, and takes the clock lead of other if that has one.
+func (r *RevokedNodes) Join(other RevokedNodes) {
+	if r.MinKeyGenerations == nil {
+		r.MinKeyGenerations = map[string]topology.KeyGeneration{}
 	}
-	if minGenerations == nil {
-		return config, nil
+	for name, minGeneration := range other.MinKeyGenerations {
+		r.MinKeyGenerations[name] = max(r.MinKeyGenerations[name], minGeneration)
 	}
-	return (&NodeRevocations{minGenerations: minGenerations}).RestrictConfig(config), nil
+	r.RemovalTimes = joinRemovals(r.RemovalTimes, other.RemovalTimes, time.Time.Before)
+	r.ClockLeadsMs = joinRemovals(r.ClockLeadsMs, other.ClockLeadsMs, func(int64, int64) bool { return true })
+}
+
+// joinRemovals adds each value of added that known lacks, or that isPreferred to its value in known.
+func joinRemovals[T any](known, added map[string]map[topology.KeyGeneration]T, isPreferred func(added, known T) bool) map[string]map[topology.KeyGeneration]T {
+	if known == nil {
+		known = map[string]map[topology.KeyGeneration]T{}
+	}
+	for name, values := range added {
+		if known[name] == nil {
+			known[name] = map[topology.KeyGeneration]T{}
+		}
+		for generation, value := range values {
+			if previous, isKnown := known[name][generation]; !isKnown || isPreferred(value, previous) {
+				known[name][generation] = value
+			}
+		}
+	}
+	return known
 }
 
 // ReadRevokedNodes returns the minimum key generations in the RevokedNodesFile of directory, or nil if there is no such file.
 func ReadRevokedNodes(directory string) (map[string]topology.KeyGeneration, error) {
-	file, err := ReadRevokedNodesFile(filepath.Join(directory, RevokedNodesFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
+	file, _, err := FindRevokedNodesFile(directory)
 	return file.MinKeyGenerations, err
+}
+
+// FindRevokedNodesFile reads the RevokedNodesFile of directory, if there is one. A dangling symbolic link is an error.
+func FindRevokedNodesFile(directory string) (file RevokedNodes, isPresent bool, err error) {
+	path := filepath.Join(directory, RevokedNodesFile)
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		return RevokedNodes{}, false, nil
+	}
+	file, err = ReadRevokedNodesFile(path)
+	return file, true, err
 }
 
 // ReadRevokedNodesFile reads the RevokedNodesFile at path. With an error it returns the zero value.

@@ -14,7 +14,8 @@ func TestRevokedNodesKeepTheTimeOfEachRemoval(t *testing.T) {
 	path, start := filepath.Join(t.TempDir(), RevokedNodesFile), time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 	var file RevokedNodes
 	writeAtHour := func(hour time.Duration, minGeneration topology.KeyGeneration) {
-		content, err := file.FormatSuccessor(&topology.AddressBook{Nodes: []topology.Address{{Keys: topology.KeyState{MinGeneration: minGeneration}}}}, nil, start.Add(hour*time.Hour), nil)
+		successor := file.BuildSuccessor(&topology.AddressBook{Nodes: []topology.Address{{Keys: topology.KeyState{MinGeneration: minGeneration}}}}, nil, start.Add(hour*time.Hour), nil)
+		content, err := successor.Format()
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(path, content, 0o600))
 		file, err = ReadRevokedNodesFile(path)

@@ -18,6 +18,8 @@ const (
 	// meshURIPrefix starts the URI by which any other CA, which may also serve unrelated
 	// systems, states that a certificate is for one mesh.
 	meshURIPrefix = urnPrefix + "mesh:"
+	// RevocationNotice is a line of a CA file that was written after a node's key was revoked.
+	RevocationNotice = "# Receipt checks require " + RevokedNodesFile
 )
 
 // Trust is the immutable content of a ca.pem: the CAs that may issue identities, newest first.
@@ -26,6 +28,8 @@ type Trust struct {
 	Pool         *x509.CertPool
 	// MeshURI, unless it is empty, says which of an external CA's meshes is trusted. The file has it as a line of text.
 	MeshURI string
+	// HasRevocationNotice is set if the file has the RevocationNotice.
+	HasRevocationNotice bool
 }
 
 // NewTrust returns the trust in certificates, without duplicates.
@@ -56,6 +60,7 @@ func ReadTrust(path string) (*Trust, error) {
 		}
 	}
 	trust := NewTrust(certificates...)
+	trust.HasRevocationNotice = bytes.Contains(content, []byte(RevocationNotice))
 	trust.MeshURI, err = parseMeshURI(content)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)

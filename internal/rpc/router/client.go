@@ -20,6 +20,8 @@ type ClientInternals struct {
 	Router    *Router
 	Directory *collector.Directory
 	HTTP      *http.Client
+	// Revocations is nil unless the client's configuration is from a directory.
+	Revocations *credentials.RevocationWatcher
 }
 
 // GetClientInternals takes a *client.Client. That package sets it.

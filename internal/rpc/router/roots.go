@@ -7,6 +7,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 // Roots follows the trusted CAs through a rotation. It is safe for concurrent use.
@@ -40,19 +41,26 @@ func (r *Roots) reload() *rootSet {
 }
 
 // attachedRoots is a session cache that stores no session. It is the only field of a tls.Config
-// that can carry Roots and the client's own certificate through Clone.
+// that can carry Roots, the client's own certificate and its revocations through Clone.
 type attachedRoots struct {
-	roots    *Roots
-	loadLeaf func() *x509.Certificate
+	roots       *Roots
+	loadLeaf    func() *x509.Certificate
+	revocations *credentials.RevocationWatcher
 }
 
 func (attachedRoots) Get(string) (*tls.ClientSessionState, bool) { return nil, false }
 
 func (attachedRoots) Put(string, *tls.ClientSessionState) {}
 
-// AttachTo makes FindAttachedRoots return r, and ListOwnLeaves the result of loadLeaf, for config and its clones.
-func (r *Roots) AttachTo(config *tls.Config, loadLeaf func() *x509.Certificate) {
-	config.ClientSessionCache = attachedRoots{r, loadLeaf}
+// AttachTo makes FindAttachedRoots return r, ListOwnLeaves the result of loadLeaf, and FindAttachedRevocations revocations, for config and its clones.
+func (r *Roots) AttachTo(config *tls.Config, loadLeaf func() *x509.Certificate, revocations *credentials.RevocationWatcher) {
+	config.ClientSessionCache = attachedRoots{r, loadLeaf, revocations}
+}
+
+// FindAttachedRevocations returns nil if config has none.
+func FindAttachedRevocations(config *tls.Config) *credentials.RevocationWatcher {
+	attached, _ := config.ClientSessionCache.(attachedRoots)
+	return attached.revocations
 }
 
 // ListOwnLeaves returns the attached certificate and those of config.Certificates. It does not use

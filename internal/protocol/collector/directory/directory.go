@@ -35,6 +35,8 @@ type Directory struct {
 	reloadedSeeds    []string
 	nodes            map[topology.NodeID]knownNode
 	retiredEndpoints map[string]topology.NodeID
+	// configuredMinGenerations has the revocations of the client's own files, which no verifier can withdraw.
+	configuredMinGenerations map[topology.NodeID]topology.KeyGeneration
 	// nodeIDs lists the nodes that have an endpoint. Those of retired groups have none.
 	nodeIDs []topology.NodeID
 	// fallbacks caches the result of listFallbacks, which takes time for every node. It is nil after a change.
@@ -55,7 +57,7 @@ func New(seeds []string, trustedReplicas int) *Directory {
 	return &Directory{
 		seeds: seeds, GroupSize: newGroupSize(trustedReplicas),
 		nodes: make(map[topology.NodeID]knownNode), placements: make(map[string][]clientwire.Placement),
-		retiredEndpoints: make(map[string]topology.NodeID),
+		retiredEndpoints: make(map[string]topology.NodeID), configuredMinGenerations: make(map[topology.NodeID]topology.KeyGeneration),
 	}
 }
 
@@ -195,7 +197,16 @@ func (d *Directory) ForgetEpoch(key certificate.Key) {
 func (d *Directory) GetNode(id topology.NodeID) clientwire.Node {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	return d.nodes[id].Node
+	node := d.nodes[id].Node
+	node.MinKeyGeneration = max(node.MinKeyGeneration, d.configuredMinGenerations[id])
+	return node
+}
+
+// RevokeBelow permanently revokes the TLS keys of node below minGeneration.
+func (d *Directory) RevokeBelow(node topology.NodeID, minGeneration topology.KeyGeneration) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.configuredMinGenerations[node] = max(d.configuredMinGenerations[node], minGeneration)
 }
 
 // CheckKey returns an error if the TLS key of node with that generation is revoked.
