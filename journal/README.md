@@ -603,6 +603,7 @@ Decisions:
 - [Commits that share no sector](decisions/commit-journal.md)
 - [Committing a slow log directly](decisions/direct-commit.md)
 - [A commit thread outside Go's scheduler](decisions/commit-thread.md)
+- [Telling damage from a torn write](decisions/journal-units.md)
 - [An interval between reads](decisions/read-interval.md)
 - [The tail with prechecks, and 60 verifiers on one machine](decisions/tail-latency.md)
 - [A full disk could neither be pruned nor started on](decisions/full-disk-reserve.md)
@@ -619,6 +620,8 @@ Decisions:
 
 Bugs:
 
+- [A commit's checks preceded its write, and one of its errors was dropped](bugs/commit-checks-preceded-the-write.md)
+- [Damage at the end of a journal passed for a torn write](bugs/journal-damage-passed-for-a-torn-write.md)
 - [Nodes acknowledged writes to deleted files](bugs/commits-to-deleted-files.md)
 - [One failed sync marked an intact disk corrupt](bugs/failed-sync-as-corruption.md)
 - [A frozen file system blocked the event loop](bugs/frozen-data-volume.md)

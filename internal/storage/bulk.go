@@ -117,7 +117,7 @@ func (w *logWriter) commitWithoutJournal() error {
 		func() error { return w.startCheckpoint(batch) },
 		w.waitForCheckpoint,
 		func() error { return w.writeFrame(next.end, nil) },
-		func() error { return w.publishCommit(next) },
+		func() error { return w.confirmCommit(next) },
 	} {
 		if err := step(); err != nil {
 			return err

@@ -29,8 +29,9 @@
 // In the data directory, the upper half of a salt is the store ID. A segment has its predecessor's
 // salt, unless Open has started it.
 //
-// A power loss can destroy every 4,096-byte sector that is being written. So no write, in a commit or
-// in Open, touches a sector that has the only copy of a durable record.
+// A power loss leaves each 512-byte unit of an overwrite old or new, and anything in the part of a file that the write
+// added. A faulty device may instead destroy every 4,096-byte sector that is being written. That counts as damage, but
+// loses nothing: no write, in a commit or in Open, touches a sector that has the only copy of a durable record.
 //
 // # Segments
 //
@@ -49,8 +50,15 @@
 //
 //	"qcmeshjl" | version | salt | owner length | owner | zeros
 //
-// A commit is one write of a frame: two copies of a block, each padded with zeros to whole sectors. The
-// offset in both checksums is that of the first copy. A frame without a valid copy was not reported durable.
+// The rest of the file is a sequence of units, each of which is a block of its own:
+//
+//	payload (500) | label (8) | checksum (4)
+//
+// The next two sectors are the size record: every label in them is the size of the file. An extension is
+// synced, as units with label 0, before that record or a frame uses it. So a shorter file is a truncated one.
+//
+// A commit is one write of a frame: two copies of a block, each padded with zeros to the payloads of whole sectors.
+// The offset in both checksums is that of the first copy, and the labels are the sequence number.
 //
 //	length | sequence | previous version | version | base version |
 //	segment salt | findings | birth time | file size | records
@@ -60,6 +68,12 @@
 // searches every sector for the highest sequence number, and follows the previous versions from there.
 // The log matches if that reaches the manifest's version no later than the base. Open, Close and
 // ReleaseJournal each write a frame without records. A commit with a PutBatch is a checkpoint between two such frames.
+//
+// A torn write leaves every unit valid. If two sectors have invalid units, and neither they nor a sector between them has
+// a valid label up to the highest sequence number, they may be the copies of a later frame, and no log matches.
+//
+// Version 1 has no units and no size record: its frames start at the third sector, and fill whole sectors. Open
+// writes a copy in the current format, and renames it over that file.
 //
 // # Runs
 //

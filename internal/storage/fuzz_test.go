@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"crypto/subtle"
 	"errors"
 	"io"
 	"slices"
@@ -115,34 +116,55 @@ func sealRunBlocks(target *run, data []byte) {
 	sealRange(offset, offset+size, size)
 }
 
-// The input is the payload of a frame, with or without a valid checksum, between two valid frames.
+// The input is the payload of a frame, with or without valid checksums, between two valid frames.
 func FuzzJournal(f *testing.F) {
-	header := journalHeader{salt: 7, owner: []byte("owner")}
+	header, frameSize := journalHeader{salt: 7, owner: []byte("owner")}, computeFrameSize(0)
 	records := []extent{{data: appendRecord(nil, Key{Round: 1}, 0, []byte("value"))}}
 	encodeAt := func(index int64, source frame) []byte {
-		source.location.start = firstFrameOffset + index*computeFrameSize(0)
+		source.location.start = firstFrameOffset + index*frameSize
 		return header.encodeFrame(nil, &source, records)
 	}
 	versions := []logVersion{{0, 1}, {100, 2}, {200, 3}, {300, 4}}
 	middle := encodeAt(1, frame{sequence: 2, previous: versions[1], version: versions[2]})
-	f.Add(middle[:frameHeaderSize+len(records[0].data)], true, uint16(0))
-	f.Add(bytes.Repeat([]byte{0xFF}, 200), false, uint16(5000))
-	f.Fuzz(func(t *testing.T, payload []byte, isSealed bool, truncatedSize uint16) {
-		payload = bytes.Clone(payload[:min(len(payload), sectorSize-checksumSize)])
+	f.Add(middle[:frameHeaderSize+len(records[0].data)], true, uint16(0), uint64(firstFrameOffset+3*frameSize))
+	f.Add(bytes.Repeat([]byte{0xFF}, 200), false, uint16(5000), uint64(1<<63))
+	f.Fuzz(func(t *testing.T, payload []byte, isSealed bool, truncatedSize uint16, recordedSize uint64) {
+		payload = bytes.Clone(payload[:min(len(payload), sectorPayloadSize-checksumSize)])
+		units := setLength(bytes.Clone(payload), int(frameSize))
 		if isSealed {
-			payload = sealBlock(payload, 0, header.salt, uint64(firstFrameOffset+computeFrameSize(0)))
+			payload = sealBlock(payload, 0, header.salt, uint64(firstFrameOffset+frameSize))
+			spreadPayload(units, payload)
+			header.sealUnits(units, firstFrameOffset+frameSize, 2)
 		}
 		_, _ = decodeJournal(setLength(payload, sectorSize)) // As a header, it must cause no panic.
-		content := slices.Concat(header.encode(), encodeAt(0, frame{sequence: 1, previous: versions[0], version: versions[1]}),
-			setLength(payload, int(computeFrameSize(0))), encodeAt(2, frame{sequence: 3, previous: versions[2], version: versions[3]}))
-		decoded, err := decodeJournal(content[:len(content)-int(truncatedSize)%(2*sectorSize)])
+		content := slices.Concat(header.encodePrefix(int64(recordedSize)), encodeAt(0, frame{sequence: 1, previous: versions[0], version: versions[1]}),
+			units, encodeAt(2, frame{sequence: 3, previous: versions[2], version: versions[3]}))
+		content = content[:len(content)-int(truncatedSize)%(2*sectorSize)]
+		decoded, err := decodeJournal(content)
 		require.NoError(t, err)
 		require.Equal(t, "the first frame is found", decoded.frames[versions[1]] != nil, true)
+		require.Equal(t, "a short file is noticed", decoded.mayLackFrames || recordedSize <= uint64(len(content)), true)
 		frames, isComplete := decoded.listFrames(versions[0], decoded.newest.version)
 		require.Equal(t, "a complete list starts at its version", !isComplete || len(frames) == 0 || frames[len(frames)-1].previous == versions[0], true)
 		for _, commit := range listCommits(frames) {
 			require.Equal(t, "the commit has a valid range", commit.start <= commit.getEnd(), true)
 		}
 		decoded.findLastValue(Key{Round: 2})
+	})
+}
+
+// The input selects the units of an interrupted commit that reach the disk, damages one range, and truncates the file.
+func FuzzJournalDamage(f *testing.F) {
+	writes := recordJournalWrites(f)
+	f.Add(uint8(3), uint64(0xFF00), uint32(0), []byte{}, uint32(0))
+	f.Add(uint8(5), uint64(0x0F0F), uint32(firstFrameOffset+9*sectorSize-1), []byte{1, 1}, uint32(0))
+	f.Add(uint8(9), uint64(1<<63), uint32(100), bytes.Repeat([]byte{0xFF}, 9000), uint32(sectorSize))
+	f.Fuzz(func(t *testing.T, index uint8, unitMask uint64, offset uint32, pattern []byte, truncatedSize uint32) {
+		write := writes[int(index)%len(writes)]
+		content := write.tear(unitSize, func(index int) bool { return unitMask>>(index%64)&1 != 0 })
+		start := int(offset) % len(content)
+		end := start + subtle.XORBytes(content[start:], content[start:], pattern)
+		size := len(content) - int(truncatedSize)%len(content)
+		write.requireOutcome(t, content[:size], size == len(content) && (end-1)/sectorSize <= start/sectorSize)
 	})
 }

@@ -28,38 +28,46 @@ type journalFile struct {
 
 func (j *journalFile) getName() string { return j.names.Load()[0] }
 
-// createJournal writes the whole file, so that a commit changes no file metadata. The file gets a
-// journal's name only with first, its first frame.
-func createJournal(directory *storeDirectory, owner []byte, first *frame) (*journalFile, error) {
-	j := &journalFile{journalHeader: journalHeader{rand.Uint64() | 1, owner}, directory: directory}
+// createJournal writes the whole file, so that a commit changes no file metadata. It places frames in their order, in a
+// file of at least minSize bytes. The file is durable, but does not have a journal's name yet.
+func createJournal(directory *storeDirectory, header journalHeader, frames []frame, minSize int64) (*journalFile, error) {
+	j := &journalFile{journalHeader: header, directory: directory}
 	j.names.Store(&[2]string{temporaryJournalName, temporaryJournalName})
 	var err error
 	if j.file, err = directory.createFile(temporaryJournalName); err != nil {
 		return nil, err
 	}
-	if err := j.writeInitialContent(first); err != nil {
+	if err := j.writeInitialContent(frames, minSize); err != nil {
 		_ = directory.discardFile(j.file, temporaryJournalName) // The next attempt overwrites it otherwise.
 		return nil, err
 	}
 	return j, nil
 }
 
-func (j *journalFile) writeInitialContent(first *frame) error {
+func (j *journalFile) writeInitialContent(frames []frame, minSize int64) error {
 	times, err := j.file.GetTimes()
 	if err != nil {
 		return err
 	}
-	first.birthTime, first.location = times.Birth, fileRange{firstFrameOffset, firstFrameOffset + computeFrameSize(0)}
-	content := make([]byte, first.fileSize)
-	copy(content, j.encode())
-	copy(content[firstFrameOffset:], j.encodeFrame(nil, first, nil))
-	if err := j.directory.writeAt(j.file, content, 0); err != nil {
+	end := int64(firstFrameOffset)
+	for index := range frames {
+		frames[index].location = fileRange{end, end + computeFrameSize(Position(len(frames[index].records)))}
+		end = frames[index].location.end
+	}
+	size := max(end, minSize)
+	content := j.encodePrefix(size)
+	for index := range frames {
+		next := &frames[index]
+		next.birthTime, next.fileSize = times.Birth, size
+		content = append(content, j.encodeFrame(nil, next, []extent{{data: next.records}})...)
+	}
+	if err := j.directory.writeAt(j.file, append(content, j.encodeEmptyUnits(fileRange{end, size}, 0)...), 0); err != nil {
 		return err
 	}
 	return j.file.Sync()
 }
 
-// reopenJournal repairs a damaged copy of the header.
+// reopenJournal repairs the copies of the header and of the size record, one at a time.
 func reopenJournal(directory *storeDirectory, found *foundJournal) (*journalFile, error) {
 	j := &journalFile{journalHeader: found.journalHeader, directory: directory}
 	j.names.Store(&[2]string{found.name, found.name})
@@ -67,8 +75,8 @@ func reopenJournal(directory *storeDirectory, found *foundJournal) (*journalFile
 	if j.file, _, err = directory.openFile(found.name, 0); err != nil {
 		return nil, err
 	}
-	for _, offset := range found.damagedHeaderOffsets {
-		if err := errors.Join(directory.writeAt(j.file, j.encode()[:sectorSize], offset), j.file.Sync()); err != nil {
+	for _, offset := range found.invalidPrefixOffsets {
+		if err := errors.Join(directory.writeAt(j.file, j.encodePrefix(found.size)[offset:][:sectorSize], offset), j.file.Sync()); err != nil {
 			j.file.Close()
 			return nil, err
 		}

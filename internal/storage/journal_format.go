@@ -12,11 +12,14 @@ const (
 	JournalExtension     = ".journal"
 	journalNameFormat    = "%016x" + JournalExtension
 	journalMagic         = "qcmeshjl"
-	journalFormatVersion = 1
-	// The header and each frame are stored copyCount times, so that damage is not mistaken for a torn write.
+	journalFormatVersion = 2
+	// sectorJournalVersion has no units and no size record. Open converts it.
+	sectorJournalVersion = 1
+	// The header, the size record and each frame are stored copyCount times, so that one bad sector is harmless.
 	copyCount = 2
-	// firstFrameOffset follows the copies of the header.
-	firstFrameOffset = copyCount * sectorSize
+	// sizeRecordOffset follows the copies of the header, and firstFrameOffset those of the size record.
+	sizeRecordOffset = copyCount * sectorSize
+	firstFrameOffset = sizeRecordOffset + copyCount*sectorSize
 	frameHeaderSize  = 12 * 8
 	// maxJournalFileSize bounds the memory for reading a journal. A larger one counts as truncated.
 	maxJournalFileSize = 1 << 30
@@ -46,7 +49,7 @@ type frame struct {
 	segmentSalt             uint64
 	findings                Findings
 	birthTime               int64 // Of the journal's file, in nanoseconds; 0 if unknown.
-	fileSize                int64 // The part of the file that was durable before this write.
+	fileSize                int64 // The size up to which the file had durable units before this write.
 	// records end at version.end.
 	records []byte
 	// location is that of all copies. It is not stored.
@@ -74,35 +77,49 @@ func extendHash(previous, seed uint64, batch []extent) uint64 {
 	return max(mixBits(mixBits(previous^seed)+(size<<32|uint64(checksum))), 1)
 }
 
-// encode returns all copies of the header.
-func (h journalHeader) encode() []byte {
+// encodePrefix returns all that precedes the frames in a journal of the given size.
+func (h journalHeader) encodePrefix(size int64) []byte {
 	block := appendFields([]byte(journalMagic), journalFormatVersion, h.salt, uint64(len(h.owner)))
 	block = append(block, h.owner...)
 	block = append(block, make([]byte, sectorSize-checksumSize-len(block))...)
-	return bytes.Repeat(sealBlock(block, 0, 0, 0), copyCount)
+	header := bytes.Repeat(sealBlock(block, 0, 0, 0), copyCount)
+	return append(header, h.encodeEmptyUnits(fileRange{sizeRecordOffset, firstFrameOffset}, uint64(size))...)
 }
 
 // decodeJournalHeader returns ErrCorrupt if no copy verifies.
-func decodeJournalHeader(content []byte) (journalHeader, error) {
-	for offset := 0; offset+sectorSize <= min(len(content), firstFrameOffset); offset += sectorSize {
+func decodeJournalHeader(content []byte) (header journalHeader, version uint64, err error) {
+	for offset := 0; offset+sectorSize <= min(len(content), sizeRecordOffset); offset += sectorSize {
 		payload, valid := verifyBlock(content[offset:][:sectorSize], 0, 0)
 		payload, hasMagic := bytes.CutPrefix(payload, []byte(journalMagic))
 		if !valid || !hasMagic {
 			continue
 		}
 		decoder := fieldDecoder{data: payload}
-		if version := decoder.readField("version", 0, math.MaxUint64); version != journalFormatVersion {
-			return journalHeader{}, fmt.Errorf("format version is %d, but this program reads only version %d", version, journalFormatVersion)
+		if version = decoder.readField("version", 0, math.MaxUint64); version < sectorJournalVersion || version > journalFormatVersion {
+			return header, 0, fmt.Errorf("format version is %d, but this program reads only versions %d to %d", version, sectorJournalVersion, journalFormatVersion)
 		}
 		salt, ownerSize := decoder.readField("salt", 0, math.MaxUint64), decoder.readField("owner size", 0, MaxOwnerSize)
-		return journalHeader{salt, bytes.Clone(decoder.data[:ownerSize])}, decoder.err
+		return journalHeader{salt, bytes.Clone(decoder.data[:ownerSize])}, version, decoder.err
 	}
-	return journalHeader{}, newCorruptionError("the journal has no valid header")
+	return header, 0, newCorruptionError("the journal has no valid header")
+}
+
+// frameLayout has what the format versions differ in.
+type frameLayout struct{ firstOffset, headerSize, sectorPayloadSize int64 }
+
+var (
+	currentFrameLayout = frameLayout{firstFrameOffset, frameHeaderSize, sectorPayloadSize}
+	sectorFrameLayout  = frameLayout{copyCount * sectorSize, 12 * 8, sectorSize}
+)
+
+// computeCopySize returns the size in the file of one copy of a frame.
+func (l frameLayout) computeCopySize(recordSize Position) int64 {
+	return (l.headerSize + int64(recordSize) + checksumSize + l.sectorPayloadSize - 1) / l.sectorPayloadSize * sectorSize
 }
 
 // computeFrameSize returns the size of all copies of a frame.
 func computeFrameSize(recordSize Position) int64 {
-	return copyCount * int64(alignToSector(frameHeaderSize+recordSize+checksumSize))
+	return copyCount * currentFrameLayout.computeCopySize(recordSize)
 }
 
 // encodeFrame returns all copies of source, with the records of batch, for source.location.
@@ -113,33 +130,33 @@ func (h journalHeader) encodeFrame(buffer []byte, source *frame, batch []extent)
 		recordSize += Position(len(records.data))
 	}
 	buffer = resizeBuffer(buffer, int(computeFrameSize(recordSize)))
-	block := appendFields(buffer[:0], uint64(recordSize), source.sequence,
+	copySize := len(buffer) / copyCount
+	first, second := buffer[:copySize], buffer[copySize:]
+	block := appendFields(second[:0], uint64(recordSize), source.sequence,
 		uint64(source.previous.end), source.previous.hash, uint64(source.version.end), source.version.hash, uint64(source.base.end), source.base.hash,
 		source.segmentSalt, uint64(source.findings), uint64(source.birthTime), uint64(source.fileSize))
 	for _, records := range batch {
 		block = append(block, records.data...)
 	}
-	block = sealBlock(block, 0, h.salt, uint64(source.location.start))
-	copySize := len(buffer) / copyCount
-	clear(buffer[len(block):copySize])
-	copy(buffer[copySize:], buffer[:copySize])
-	return buffer
+	spreadPayload(first, sealBlock(block, 0, h.salt, uint64(source.location.start)))
+	copy(second, first)
+	return h.sealUnits(buffer, source.location.start, source.sequence)
 }
 
-// decodeFrame returns the frame of which a valid copy starts at offset.
-func (h journalHeader) decodeFrame(content []byte, offset int64) (decoded *frame, valid bool) {
-	decoder := fieldDecoder{data: content[offset:]}
-	recordSize := littleEndian.Uint64(decoder.data)
-	if recordSize > uint64(len(decoder.data)-frameHeaderSize-checksumSize) {
+// decodeFrame returns the frame of which a valid copy starts at offset in the file. payload is that of all sectors.
+func (h journalHeader) decodeFrame(layout frameLayout, payload []byte, offset int64) (decoded *frame, valid bool) {
+	decoder := fieldDecoder{data: payload[offset/sectorSize*layout.sectorPayloadSize:]}
+	recordSize, overhead := littleEndian.Uint64(decoder.data), uint64(layout.headerSize+checksumSize)
+	if recordSize > uint64(len(decoder.data))-overhead {
 		return nil, false
 	}
-	size, block := computeFrameSize(Position(recordSize)), decoder.data[:frameHeaderSize+recordSize+checksumSize]
+	copySize, block := layout.computeCopySize(Position(recordSize)), decoder.data[:overhead+recordSize]
 	start := offset
 	if _, valid = verifyBlock(block, h.salt, uint64(start)); !valid {
-		start -= size / copyCount
+		start -= copySize
 		_, valid = verifyBlock(block, h.salt, uint64(start))
 	}
-	if !valid || start < firstFrameOffset {
+	if !valid || start < layout.firstOffset {
 		return nil, false
 	}
 	decoder.readField("record size", 0, math.MaxUint64)
@@ -152,8 +169,8 @@ func (h journalHeader) decodeFrame(content []byte, offset int64) (decoded *frame
 		findings:    Findings(decoder.readField("findings", 0, math.MaxUint8)),
 		birthTime:   int64(decoder.readField("birth time", 0, math.MaxUint64)),
 		fileSize:    int64(decoder.readField("file size", 0, maxPosition)),
-		records:     block[frameHeaderSize:][:recordSize],
-		location:    fileRange{start, start + size},
+		records:     block[layout.headerSize:][:recordSize],
+		location:    fileRange{start, start + copyCount*copySize},
 	}
 	return decoded, decoder.err == nil
 }
@@ -161,8 +178,13 @@ func (h journalHeader) decodeFrame(content []byte, offset int64) (decoded *frame
 // journalContent is the decoding of a journal.
 type journalContent struct {
 	journalHeader
-	size                 int64
-	damagedHeaderOffsets []int64
+	formatVersion uint64
+	// size is the part of the file that frames may use. An interrupted extension may follow it.
+	size int64
+	// mayLackFrames means that damage or a truncation may have removed a frame after newest that was completely written.
+	mayLackFrames bool
+	// invalidPrefixOffsets has the sectors that differ from encodePrefix.
+	invalidPrefixOffsets []int64
 	// frames has every frame with a valid copy, by its version. newest is nil if there is none.
 	frames map[logVersion]*frame
 	newest *frame
@@ -170,28 +192,59 @@ type journalContent struct {
 
 // decodeJournal returns ErrCorrupt if content has no valid header.
 func decodeJournal(content []byte) (*journalContent, error) {
-	header, err := decodeJournalHeader(content)
+	header, version, err := decodeJournalHeader(content)
 	if err != nil {
 		return nil, err
 	}
-	journal := &journalContent{journalHeader: header, size: int64(len(content)), frames: map[logVersion]*frame{}}
-	expected := header.encode()[:sectorSize]
+	journal := &journalContent{journalHeader: header, formatVersion: version, frames: map[logVersion]*frame{}}
+	if version == sectorJournalVersion {
+		journal.findFrames(sectorFrameLayout, content)
+		journal.size = int64(len(content)) / sectorSize * sectorSize
+		journal.mayLackFrames = journal.newest == nil || journal.size < journal.newest.fileSize
+		return journal, nil
+	}
+	payload, sectors := header.decodeUnits(content)
+	journal.findFrames(currentFrameLayout, payload)
+	journal.size = journal.findSize(sectors)
+	journal.mayLackFrames = journal.size == 0 || mayHideLaterFrame(sectors[firstFrameOffset/sectorSize:journal.size/sectorSize], journal.newest.sequence)
+	expected := header.encodePrefix(journal.size)
 	for offset := int64(0); offset < min(firstFrameOffset, journal.size); offset += sectorSize {
-		if !bytes.HasPrefix(content[offset:], expected) {
-			journal.damagedHeaderOffsets = append(journal.damagedHeaderOffsets, offset)
+		if !bytes.HasPrefix(content[offset:], expected[offset:][:sectorSize]) {
+			journal.invalidPrefixOffsets = append(journal.invalidPrefixOffsets, offset)
 		}
 	}
-	for offset := int64(firstFrameOffset); offset+sectorSize <= journal.size; offset += sectorSize {
-		if found, valid := header.decodeFrame(content, offset); valid {
-			journal.frames[found.version] = found
-			if journal.newest == nil || found.sequence > journal.newest.sequence {
-				journal.newest = found
+	return journal, nil
+}
+
+// findFrames sets frames and newest from the payload of all sectors.
+func (j *journalContent) findFrames(layout frameLayout, payload []byte) {
+	for offset := layout.firstOffset; offset/sectorSize < int64(len(payload))/layout.sectorPayloadSize; offset += sectorSize {
+		if found, valid := j.decodeFrame(layout, payload, offset); valid {
+			j.frames[found.version] = found
+			if j.newest == nil || found.sequence > j.newest.sequence {
+				j.newest = found
 			}
 			// Only this copy is skipped, because a later frame may have overwritten the other.
 			offset += (found.location.end-found.location.start)/copyCount - sectorSize
 		}
 	}
-	return journal, nil
+}
+
+// findSize returns the recorded size. It returns 0 if that is unreadable, or if the file is shorter or has no frame.
+func (j *journalContent) findSize(sectors []sectorSummary) int64 {
+	if j.newest == nil {
+		return 0
+	}
+	var recorded uint64
+	for _, sector := range sectors[sizeRecordOffset/sectorSize : firstFrameOffset/sectorSize] {
+		recorded = max(recorded, sector.highestLabel)
+	}
+	// The first frame after an extension shares its sync with the size record, so a crash can keep it alone.
+	size := max(recorded, uint64(j.newest.fileSize))
+	if recorded < firstFrameOffset || size > uint64(len(sectors))*sectorSize {
+		return 0
+	}
+	return int64(size)
 }
 
 // getPredecessor returns the frame before successor, or nil if it is overwritten or damaged.
@@ -217,6 +270,3 @@ func (j *journalContent) listFrames(from, to logVersion) (frames []*frame, isCom
 	}
 	return frames, false
 }
-
-// isTruncated reports whether the file has lost a part that may have had later frames.
-func (j *journalContent) isTruncated() bool { return j.newest == nil || j.size < j.newest.fileSize }

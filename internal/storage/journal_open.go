@@ -15,7 +15,7 @@ type Findings uint8
 const (
 	// JournalMissing means that Open found no readable journal.
 	JournalMissing Findings = 1 << iota
-	// JournalMismatched means that the log did not end within the journal, or that a second journal was ahead of it.
+	// JournalMismatched means that the log did not end within the journal, that damage may hide the journal's end, or that a second journal was ahead of it.
 	JournalMismatched
 	// JournalCopied means that the journal's file had another birth time than it records, or that there was a second journal.
 	JournalCopied
@@ -157,7 +157,7 @@ func (j *foundJournal) findContinuation(loaded *manifest, writtenEnd Position) (
 	frames, isComplete := j.listFrames(loaded.logVersion, j.newest.version)
 	commits = listCommits(frames)
 	switch {
-	case !isComplete || j.isTruncated():
+	case !isComplete || j.mayLackFrames:
 		return nil, false
 	case loaded.logVersion.hash == 0:
 		return nil, len(commits) == 0 // An interrupted Open has created the journal.
@@ -354,7 +354,7 @@ func (s *Store) ListInterimValues(key Key) (values [][]byte, isComplete bool) {
 
 // findLastValue returns nil if the journal has never had key.
 func (j *journalContent) findLastValue(key Key) (value []byte, isKnown bool) {
-	for next := j.newest; next != nil && !j.isTruncated(); next = j.getPredecessor(next) {
+	for next := j.newest; next != nil && !j.mayLackFrames; next = j.getPredecessor(next) {
 		for data := next.records; len(data) >= headerSize; {
 			size := min(headerSize+int(decodeValueLength(data)), len(data))
 			if decodeKey(data[4:]) == key {

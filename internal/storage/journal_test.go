@@ -24,7 +24,7 @@ func (w *workload) writeSingleCommits(store *testStore, count int) {
 }
 
 // The power fails during each sync in turn, of commits and of the recoveries between them, and
-// every sector that the sync would have written holds random bytes.
+// every sector that the sync would have written holds random bytes. In a journal, that cannot be told from damage.
 func TestDestroyedSectorsLoseNoDurableRecord(t *testing.T) {
 	t.Parallel()
 	fileSystem, load := formatMemoryFS(t, 1), newWorkload(1, 30)
@@ -32,6 +32,9 @@ func TestDestroyedSectorsLoseNoDurableRecord(t *testing.T) {
 	for restart := range 6 {
 		current := fileSystem
 		current.setHook(func(operation, name string) error {
+			if isInJournalDirectory(name) {
+				name = "a journal"
+			}
 			if operation == "sync" {
 				images = append(images, crashImage{"sync of " + name, current.destroyDirtySectors(), load.copyHistory()})
 			}
@@ -46,7 +49,14 @@ func TestDestroyedSectorsLoseNoDurableRecord(t *testing.T) {
 		store.closeStore()
 	}
 	for _, image := range images {
-		verifyCrashImage(t, image, OriginFormatted)
+		if image.operation != "sync of a journal" {
+			verifyCrashImage(t, image, OriginFormatted)
+			continue
+		}
+		store := openMemoryStore(t, image.fileSystem)
+		require.Equal(t, "findings", store.GetFindings()&^JournalMismatched, 0)
+		image.expected.verifyPrefix(store)
+		store.closeStore()
 	}
 }
 
@@ -135,11 +145,19 @@ func (f gatedFile) WriteAt(data []byte, offset int64) (int, error) {
 	return f.File.WriteAt(data, offset)
 }
 
-// The data directory is stalled, so no commit can depend on a sync there.
+// The data directory is stalled, so no commit can depend on a sync there. An extension of the journal takes a sync of its own.
 func TestCommitOfAnySizeTakesOneSync(t *testing.T) {
 	t.Parallel()
-	for _, length := range []int{0, 750, sectorSize, maxDirectSize / 2, maxDirectSize, 3 << 20, MaxValueSize} {
-		fileSystem, load := &gatedFS{memoryFS: formatMemoryFS(t, 1), freeBytes: 1 << 40}, newWorkload(1, 30)
+	for _, scenario := range []struct {
+		length  int
+		hasRoom bool
+	}{{0, true}, {750, true}, {sectorSize, true}, {maxDirectSize / 2, true}, {maxDirectSize, true}, {3 << 20, true}, {MaxValueSize, true}, {maxDirectSize / 4, false}, {3 << 20, false}} {
+		length, thresholds, expected := scenario.length, smallLimits, map[string]int{"write": 3, "sync": 2}
+		if scenario.hasRoom {
+			thresholds.initialJournalSize += computeFrameSize(Position(length))
+			expected = map[string]int{"write": 1, "sync": 1}
+		}
+		fileSystem, load := &gatedFS{memoryFS: formatMemoryFSWith(t, 1, &thresholds), freeBytes: 1 << 40}, newWorkload(1, 30)
 		store := openStore(t, "store", fileSystem, nil)
 		fileSystem.gate.Lock()
 		var dataOperations []string
@@ -153,7 +171,7 @@ func TestCommitOfAnySizeTakesOneSync(t *testing.T) {
 		load.putValue(store, Key{}, length)
 		require.NoError(t, load.commitPuts(store))
 		fileSystem.setHook(nil)
-		require.Equal(t, fmt.Sprintf("operations for %d bytes", length), counts, map[string]int{"write": 1, "sync": 1})
+		require.Equal(t, fmt.Sprintf("operations for %d bytes", length), counts, expected)
 		require.Equal(t, "operations in the data directory", dataOperations, nil)
 		verifyCrashImage(t, crashImage{"nothing", fileSystem.simulateCrash(0), load.copyHistory()}, OriginFormatted)
 		fileSystem.gate.Unlock()
@@ -164,7 +182,7 @@ func TestCommitOfAnySizeTakesOneSync(t *testing.T) {
 func TestCheckpointsAddNoSyncToTheJournal(t *testing.T) {
 	const commitCount = 100
 	fileSystem, load := formatMemoryFS(t, 1), newWorkload(1, 30)
-	store := openMemoryStore(t, fileSystem)
+	store := openMemoryStore(t, &gatedFS{memoryFS: fileSystem}) // Without free space, the journal is not extended.
 	defer store.closeStore()
 	counts := countOperations(fileSystem, func() { load.writeSingleCommits(store, commitCount) })
 	require.Equal(t, "operations", counts, map[string]int{"write": commitCount, "sync": commitCount})
@@ -308,9 +326,11 @@ func TestOneDamagedSectorOfTheJournalLosesNothing(t *testing.T) {
 		for _, fileSystem := range []*memoryFS{flipped, unreadable} {
 			verifyCrashImage(t, crashImage{"nothing", fileSystem, load.copyHistory()}, OriginFormatted)
 		}
-		// Open has repaired the header, so it survives damage to its other copy.
-		flipByte(flipped, flipped.listJournalNames()[0], int(offset^sectorSize)+20)
-		verifyCrashImage(t, crashImage{"nothing", flipped, load.copyHistory()}, OriginFormatted)
+		// Open has repaired the header and the size record, so they survive damage to their other copies.
+		if offset < firstFrameOffset {
+			flipByte(flipped, flipped.listJournalNames()[0], int(offset^sectorSize)+20)
+			verifyCrashImage(t, crashImage{"nothing", flipped, load.copyHistory()}, OriginFormatted)
+		}
 	}
 }
 
@@ -323,6 +343,11 @@ func TestDamagedJournal(t *testing.T) {
 			flipByte(m, name, offset+sectorSize+20)
 		}
 	}
+	flipSizeRecord := func(m *memoryFS) {
+		for offset := sizeRecordOffset; offset < firstFrameOffset; offset += unitSize {
+			flipByte(m, name, offset)
+		}
+	}
 	removeFile := func(name string) func(*memoryFS) { return func(m *memoryFS) { require.NoError(t, m.Remove(name)) } }
 	for description, scenario := range map[string]struct {
 		damage           func(*memoryFS)
@@ -330,14 +355,15 @@ func TestDamagedJournal(t *testing.T) {
 		expectedFindings Findings
 		expectedRounds   string // One character per Put.
 	}{
-		"torn last frame": {flipBothCopies(offsets[2]), OriginFormatted, 0, "++-"},
-		"middle frame":    {flipBothCopies(offsets[1]), OriginSalvaged, JournalMismatched, "+-+"},
-		"first frame":     {flipBothCopies(offsets[0]), OriginSalvaged, JournalMismatched, "-++"},
-		"header":          {flipBothCopies(0), OriginFormatted, JournalMissing, "---"},
-		"truncated":       {func(m *memoryFS) { m.setFile(name, m.getFile(name)[:offsets[1]]) }, OriginSalvaged, JournalMismatched, "+--"},
-		"deleted":         {removeFile(name), OriginFormatted, JournalMissing, "---"},
-		"no manifest":     {removeFile(manifestName), OriginSalvaged, JournalMismatched, "+++"},
-		"no segment":      {removeFile(original.findNames(".log")[0]), OriginSalvaged, 0, "+++"},
+		"last frame":   {flipBothCopies(offsets[2]), OriginSalvaged, JournalMismatched, "++-"},
+		"size record":  {flipSizeRecord, OriginSalvaged, JournalMismatched, "+++"},
+		"middle frame": {flipBothCopies(offsets[1]), OriginSalvaged, JournalMismatched, "+-+"},
+		"first frame":  {flipBothCopies(offsets[0]), OriginSalvaged, JournalMismatched, "-++"},
+		"header":       {flipBothCopies(0), OriginFormatted, JournalMissing, "---"},
+		"truncated":    {func(m *memoryFS) { m.setFile(name, m.getFile(name)[:offsets[1]]) }, OriginSalvaged, JournalMismatched, "+--"},
+		"deleted":      {removeFile(name), OriginFormatted, JournalMissing, "---"},
+		"no manifest":  {removeFile(manifestName), OriginSalvaged, JournalMismatched, "+++"},
+		"no segment":   {removeFile(original.findNames(".log")[0]), OriginSalvaged, 0, "+++"},
 	} {
 		crashed := original.simulateCrash(1)
 		scenario.damage(crashed)

@@ -33,6 +33,11 @@ type journalWriter struct {
 func (r *recovery) startJournal(owner []byte, stored logVersion) (w *journalWriter, err error) {
 	set, segmentSalt := r.journals, r.manifest.getActiveSegment().salt
 	w = &journalWriter{limits: r.limits, seed: rand.Uint64(), wrapTime: time.Now()}
+	if set.current != nil && set.current.formatVersion != journalFormatVersion {
+		if set.current, err = convertJournal(set.directory, set.current, set.findings); err != nil {
+			return nil, err
+		}
+	}
 	if set.current != nil {
 		// The skipped sequence number is that of a write that a killed process may have left in flight.
 		w.newest, w.size = *set.current.newest, set.current.size
@@ -46,7 +51,9 @@ func (r *recovery) startJournal(owner []byte, stored logVersion) (w *journalWrit
 		w.newest, w.size = frame{version: stored}, r.limits.initialJournalSize
 		w.newest = w.prepareFrame(stored, r.end, nil)
 		w.newest.findings, w.newest.segmentSalt = set.findings, segmentSalt
-		w.journalFile, err = createJournal(set.directory, owner, &w.newest)
+		frames := []frame{w.newest}
+		w.journalFile, err = createJournal(set.directory, journalHeader{rand.Uint64() | 1, owner}, frames, w.size)
+		w.newest = frames[0]
 		w.addUncovered(w.newest.location)
 	}
 	if err != nil {
@@ -144,18 +151,21 @@ func (w *journalWriter) addUncovered(location fileRange) {
 func (w *journalWriter) beginCheckpoint() { w.covered, w.uncovered = w.uncovered, nil }
 func (w *journalWriter) endCheckpoint()   { w.covered = nil }
 
-// writeFrame makes next and the records of batch durable at location, with one write and one sync.
+// writeFrame makes next and the records of batch durable at location, with one write and one sync, unless it extends the file.
 func (w *journalWriter) writeFrame(next frame, location fileRange, batch []extent) error {
+	target := w.direct
+	if location.end > w.size {
+		if err := w.extendFile(location.end + w.limits.journalStepSize); err != nil {
+			return err
+		}
+		next.fileSize, target = w.size, w.file
+	}
 	next.location = location
-	data, target := w.encodeFrame(w.buffer, &next, batch), w.direct
+	data := w.encodeFrame(w.buffer, &next, batch)
 	if len(data) <= maxDirectSize {
 		w.buffer = data
 	} else {
 		target = w.file
-	}
-	if location.end > w.size {
-		// The zeros let the next frames use direct writes, which must not extend the file.
-		data, target = append(data, make([]byte, w.limits.journalStepSize)...), w.file
 	}
 	if err := w.directory.writeAt(target, data, location.start); err != nil {
 		return err
@@ -163,16 +173,29 @@ func (w *journalWriter) writeFrame(next frame, location fileRange, batch []exten
 	if err := target.Sync(); err != nil {
 		return err
 	}
-	w.recordFrame(next, location.start+int64(len(data)))
+	w.recordFrame(next)
 	return w.recordWrite()
 }
 
-// recordFrame makes written the newest frame. Its write has ended at writeEnd.
-func (w *journalWriter) recordFrame(written frame, writeEnd int64) {
+// extendFile durably appends empty units up to size, and then writes the size record, which the caller must sync.
+// With one sync for both, a crash could leave the record without the units, as a truncation does.
+func (w *journalWriter) extendFile(size int64) error {
+	if err := w.directory.writeAt(w.file, w.encodeEmptyUnits(fileRange{w.size, size}, 0), w.size); err != nil {
+		return err
+	}
+	if err := w.file.Sync(); err != nil {
+		return err
+	}
+	w.size = size
+	return w.directory.writeAt(w.file, w.encodePrefix(size)[sizeRecordOffset:], sizeRecordOffset)
+}
+
+// recordFrame makes written the newest frame.
+func (w *journalWriter) recordFrame(written frame) {
 	if written.location.start < w.newest.location.start {
 		w.wrapTime = time.Now()
 	}
-	w.newest, w.size = written, max(w.size, writeEnd)
+	w.newest = written
 	w.addUncovered(written.location)
 }
 
@@ -211,7 +234,7 @@ func (w *journalWriter) verifyContent(current *manifest) error {
 		return w.newOverwriteError()
 	case content.newest.version != w.newest.version:
 		return ErrLaterFrame
-	case content.size < w.size:
+	case content.size < w.size || content.mayLackFrames:
 		return w.newOverwriteError()
 	}
 	w.modificationTime = times.Modification

@@ -19,7 +19,8 @@ import (
 // memoryFS is a data directory and a journal directory, with a page cache and a disk.
 // A crash keeps what was synced and a
 // seeded share of the other sectors, size changes and directory changes. A sector that it does not
-// keep has its old content, random bytes, or a mix of old and new 512-byte parts.
+// keep has its old content, a mix of old and new units, or random bytes. The last is damage, which an overwrite of a
+// journal gets only from destroyDirtySectors.
 type memoryFS struct {
 	mutex     sync.Mutex
 	random    *rand.Rand
@@ -73,7 +74,11 @@ func (n *inode) markDirty(start, end int) {
 }
 
 // writeBack copies each dirty sector to disk with the given probability.
-func (n *inode) writeBack(disk []byte, random *rand.Rand, probability float64) []byte {
+func (n *inode) writeBack(name string, disk []byte, random *rand.Rand, probability float64) []byte {
+	atomicSize := 0
+	if isInJournalDirectory(name) {
+		atomicSize = len(disk)
+	}
 	if random.Float64() < probability {
 		disk = setLength(disk, len(n.cache))
 	} else if growth := len(n.cache) - len(disk); growth > 0 && probability > 0 {
@@ -88,20 +93,20 @@ func (n *inode) writeBack(disk []byte, random *rand.Rand, probability float64) [
 		if random.Float64() < probability {
 			copy(target, n.cache[start:])
 		} else if probability > 0 {
-			tearSector(target, n.cache[start:], random)
+			tearSector(target, n.cache[start:], random, start < atomicSize)
 		}
 	}
 	return disk
 }
 
 // tearSector leaves target as an interrupted write of data can.
-func tearSector(target, data []byte, random *rand.Rand) {
-	switch random.IntN(3) {
-	case 0:
+func tearSector(target, data []byte, random *rand.Rand, hasAtomicUnits bool) {
+	switch choice := random.IntN(3); {
+	case choice == 0 && !hasAtomicUnits:
 		for i := range target {
 			target[i] = byte(random.Uint32())
 		}
-	case 1:
+	case choice <= 1:
 		for start := 0; start < min(len(target), len(data)); start += minPaddingUnit {
 			if random.IntN(2) == 0 {
 				copy(target[start:min(start+minPaddingUnit, len(target))], data[start:])
@@ -125,7 +130,7 @@ func (m *memoryFS) crashLocked(probability float64) *memoryFS {
 	}
 	result := newMemoryFS(m.random.Uint64())
 	for name, node := range names {
-		result.setFile(name, node.writeBack(slices.Clone(node.disk), m.random, probability))
+		result.setFile(name, node.writeBack(name, slices.Clone(node.disk), m.random, probability))
 		result.names[name].times = node.times
 	}
 	return result
@@ -342,6 +347,9 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 		err := f.fs.runHook("write", f.path)
 		if err != nil {
 			data = data[:f.fs.random.IntN(len(data)+1)]
+			if isInJournalDirectory(f.path) && int(offset)+len(data) < len(f.node.cache) {
+				data = data[:len(data)/unitSize*unitSize]
+			}
 		}
 		end := int(offset) + len(data)
 		f.node.cache = setLength(f.node.cache, max(end, len(f.node.cache)))
@@ -359,7 +367,7 @@ func (f *memoryFile) Sync() error {
 		if err != nil {
 			probability = 0.5
 		}
-		f.node.disk = f.node.writeBack(f.node.disk, f.fs.random, probability)
+		f.node.disk = f.node.writeBack(f.path, f.node.disk, f.fs.random, probability)
 		clear(f.node.dirty)
 		return err
 	})

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -25,12 +26,13 @@ func TestOpenMakesACopiedStoreDurable(t *testing.T) {
 	verifyImageWithFindings(t, crashImage{"nothing", copied.simulateCrash(0), load.copyHistory()}, OriginFormatted, JournalCopied)
 }
 
-// After a failed writeback, ext4 answers direct reads of the unwritten blocks with EIO.
+// After a failed writeback, ext4 answers direct reads of the unwritten blocks with EIO. Only a write that extends a file has such blocks.
 func TestUnreadableSectorsOfAFailedCommitAreATornWrite(t *testing.T) {
-	for suffix, valueLength := range map[string]int{".log": 3 * sectorSize, journalSuffix: 100} {
+	for suffix, valueLength := range map[string]int{".log": 3 * sectorSize, journalSuffix: int(smallLimits.maxJournalSize)} {
 		fileSystem, load := formatMemoryFS(t, 1), newWorkload(1, 40)
 		store := openMemoryStore(t, fileSystem)
 		load.writeSingleCommits(store, 2)
+		journalNode := fileSystem.names[fileSystem.listJournalNames()[0]]
 		var failedNode *inode
 		var failedSectors []int64
 		fileSystem.setHook(func(operation, name string) error {
@@ -40,7 +42,7 @@ func TestUnreadableSectorsOfAFailedCommitAreATornWrite(t *testing.T) {
 			if operation != "sync" || !strings.HasSuffix(name, suffix) || failedNode != nil {
 				return nil
 			}
-			failedNode = fileSystem.names[name]
+			failedNode = cmp.Or(fileSystem.names[name], journalNode) // The store has renamed the journal since it opened it.
 			for sector := range failedNode.dirty {
 				failedSectors = append(failedSectors, int64(sector))
 			}

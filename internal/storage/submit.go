@@ -2,6 +2,7 @@ package storage
 
 import (
 	"io/fs"
+	"time"
 
 	"github.com/wilhaven/qcmesh/internal/storage/committhread"
 )
@@ -22,9 +23,10 @@ type submission struct {
 	thread     CommitThread
 	isInFlight bool
 	// These describe the commit in flight, whose records are logWriter.extents.
-	commit  commit
-	frame   frame
-	request committhread.Request
+	commit    commit
+	frame     frame
+	request   committhread.Request
+	startTime time.Time
 	// result is valid if hasResult, which leaves the rest of the commit to the writer goroutine.
 	result    committhread.Result
 	hasResult bool
@@ -66,7 +68,9 @@ func (s *Store) CollectCommit() (end Position) {
 	}
 	submitted := &w.submission
 	if submitted.isInFlight && !submitted.hasResult {
-		submitted.result, submitted.hasResult = submitted.thread.TakeResult()
+		if result, isDone := submitted.thread.TakeResult(); isDone {
+			w.recordResult(result)
+		}
 	}
 	needsWriter := submitted.hasResult && submitted.result.Outcome != committhread.Checked
 	if submitted.hasResult && !needsWriter && w.finishSubmission() == nil { // An error is the store's failure.
@@ -105,6 +109,7 @@ func (w *logWriter) submitRecords() (isHandled bool) {
 		return false
 	}
 	w.prepareRequest(current)
+	submitted.startTime = time.Now()
 	submitted.thread.Start(&submitted.request)
 	return true
 }
@@ -135,6 +140,14 @@ func describeFile(file File, path string, minSize int64) committhread.File {
 	return committhread.File{Path: append([]byte(path), 0), ID: file.GetID(), MinSize: minSize}
 }
 
+// recordResult discards the thread's checks after a slow write, because they may have run before that ended.
+func (w *logWriter) recordResult(result committhread.Result) {
+	if result.Outcome == committhread.Checked && time.Since(w.submission.startTime) > w.store.options.limits.maxCheckAge {
+		result.Outcome = committhread.Written
+	}
+	w.submission.result, w.submission.hasResult = result, true
+}
+
 // awaitSubmission ends the commit in flight, if there is one, on the writer goroutine.
 func (w *logWriter) awaitSubmission() error {
 	submitted := &w.submission
@@ -142,7 +155,7 @@ func (w *logWriter) awaitSubmission() error {
 		return nil
 	}
 	if !submitted.hasResult {
-		submitted.result = submitted.thread.WaitForResult()
+		w.recordResult(submitted.thread.WaitForResult())
 	}
 	if err := w.finishSubmission(); err != nil {
 		return err
@@ -166,16 +179,15 @@ func (w *logWriter) finishSubmission() (err error) {
 		err = &fs.PathError{Op: "write", Path: journal.directory.getPath(journal.getName()), Err: submitted.result.Errno}
 	case committhread.Written, committhread.Checked:
 		journal.directory.bytesWritten.Add(uint64(len(submitted.request.Data)))
-		journal.recordFrame(submitted.frame, submitted.frame.location.end)
-		if journal.modificationTime = submitted.result.ModificationTime; outcome == committhread.Written {
-			err = journal.recordWrite()
+		journal.recordFrame(submitted.frame)
+		if outcome == committhread.Checked {
+			journal.modificationTime = submitted.result.ModificationTime
+			return w.publishCommit(submitted.commit)
 		}
-	}
-	if err == nil && outcome != committhread.Checked {
-		err = w.store.checkActiveSegment()
+		err = journal.recordWrite()
 	}
 	if err != nil {
 		return err
 	}
-	return w.publishCommit(submitted.commit)
+	return w.confirmCommit(submitted.commit)
 }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"os"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -64,7 +65,7 @@ func (f *memoryFile) GetID() committhread.FileID { return f.id }
 func openSubmittingStore(t *testing.T, directory string, options Options) *testStore {
 	openReleasedStore(t, directory).closeStore()
 	thresholds := defaultLimits
-	thresholds.monitorInterval, options.limits = 0, &thresholds
+	thresholds.monitorInterval, thresholds.maxCheckAge, options.limits = 0, testTimeout, &thresholds
 	store, err := tryOpenStoreWith(t, directory, options)
 	require.NoError(t, err)
 	return store
@@ -111,6 +112,46 @@ func TestFailedIncrementLeavesTheCommitToOnDurable(t *testing.T) {
 		return len(store.reported) > 0
 	})
 	require.Equal(t, "reported end", <-store.reported, end)
+}
+
+// The thread has passed its checks, as it does while an asynchronous write is stalled.
+func TestJournalThatIsDeletedDuringASlowWriteGetsNoCommit(t *testing.T) {
+	store := openSubmittingStore(t, t.TempDir(), Options{})
+	store.Put(Key{}, 1, nil)
+	store.SubmitCommit()
+	submitted := &store.writer.submission
+	finished := finishedThread{submitted.thread, submitted.thread.WaitForResult()}
+	require.Equal(t, "outcome", finished.result.Outcome, committhread.Checked)
+	submitted.thread, submitted.startTime = finished, submitted.startTime.Add(-2*testTimeout)
+	require.NoError(t, os.Remove(store.writer.journal.directory.getPath(store.writer.journal.getName())))
+	require.Equal(t, "collected end", store.CollectCommit(), 0)
+	require.Equal(t, "the failure is errJournalChanged", errors.Is(store.waitForFailure(), errJournalChanged), true)
+	require.Equal(t, "durable end", store.getDurable(), 0)
+}
+
+// finishedThread returns a result that a test has taken.
+type finishedThread struct {
+	CommitThread
+	result committhread.Result
+}
+
+func (f finishedThread) TakeResult() (result committhread.Result, isDone bool) { return f.result, true }
+
+func TestCommitThatCannotBeCountedIsNotDurable(t *testing.T) {
+	for name, commit := range map[string]func(*testStore){
+		"submitted": func(s *testStore) { s.Put(Key{}, 1, nil) },
+		"large":     func(s *testStore) { s.Put(Key{}, 1, make([]byte, maxDirectSize)) },
+		"batch":     func(s *testStore) { s.PutBatch(Key{}, []Record{{Key: Key{Round: 1}}}) },
+	} {
+		store := openSubmittingStore(t, t.TempDir(), Options{
+			PrepareIncrement: func() committhread.Increment { return committhread.Increment{Descriptor: 1 << 30} },
+			RecordCommit:     func() error { return syscall.EIO },
+		})
+		commit(store)
+		require.Equal(t, name+" commit fails with EIO", errors.Is(store.commitAndWait(), syscall.EIO), true)
+		require.Equal(t, "durable end", store.getDurable(), 0)
+		_ = store.Close() // It returns the failure.
+	}
 }
 
 func TestSubmitCommitDoesNotWaitForABlockedWriterGoroutine(t *testing.T) {

@@ -25,6 +25,8 @@ type limits struct {
 	// See journal/decisions/journal-is-the-anchor.md.
 	initialJournalSize, journalStepSize, maxJournalSize int64
 	minJournalWrapInterval                              time.Duration
+	// The writer goroutine repeats the commit thread's checks if a commit has taken longer than maxCheckAge.
+	maxCheckAge time.Duration
 	// The file monitor requests a checkpoint if the last one began checkpointInterval ago.
 	checkpointInterval time.Duration
 	// After maxWriteBackDuration, a checkpoint writes the rest of its batch at once, so that a slow device keeps its throughput.
@@ -56,6 +58,7 @@ var defaultLimits = limits{
 	maxJournalSize:         32 << 20,
 	initialJournalSize:     1 << 20,
 	minJournalWrapInterval: 2500 * time.Millisecond,
+	maxCheckAge:            20 * time.Millisecond,
 	checkpointInterval:     10 * time.Second,
 	maxWriteBackDuration:   250 * time.Millisecond,
 	minFlushEntryCount:     16 << 10,

@@ -79,6 +79,8 @@ The old journal is deleted before the frame that clears the findings, and both p
 
 ## Limits
 
+[A later format](journal-units.md) removed the first and the last of these.
+
 - Damage to both copies of the last frame is a torn write.
 - An overwrite of the running journal is noticed by its modification time, or by the scrubber. One within the same timestamp as a commit is not noticed at once.
 - A backup that is copied over both directories keeps the journal's name and birth time, if the node was killed before its next checkpoint. That is at most 12 s after a commit.

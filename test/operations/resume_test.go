@@ -56,7 +56,7 @@ func appendLaterFrames(t *testing.T, node *config.Node) {
 	// Without the count, a node that was paused during a commit takes the file's modification time for its own.
 	var commits anchor.CommitCounter
 	meshtest.RequireNoError(t, commits.Open(node.GetAnchorDirectory()))
-	commits.RecordCommit()
+	meshtest.RequireNoError(t, commits.RecordCommit())
 	meshtest.RequireNoError(t, commits.Close())
 }
 

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -37,19 +38,21 @@ func (m *testMesh) waitForStatus(node topology.NodeID, isReady bool, fragment st
 	})
 }
 
-// corruptSignature flips a bit in every stored copy of signature.
+// corruptSignature flips a bit in every stored copy of each half of signature. A checksum in a journal may interrupt one half.
 func corruptSignature(node *config.Node, signature certificate.SignatureBytes) error {
-	corrupted := signature
-	corrupted[0] ^= 1
 	paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "*"))
 	journalPaths, journalErr := filepath.Glob(filepath.Join(node.GetAnchorDirectory(), "*.journal"))
 	paths, err = append(paths, journalPaths...), errors.Join(err, journalErr)
 	isFound := false
 	for _, path := range paths {
 		content, readErr := os.ReadFile(path)
-		if err = errors.Join(err, readErr); bytes.Contains(content, signature[:]) {
+		corrupted := content
+		for half := range slices.Chunk(signature[:], len(signature)/2) {
+			corrupted = bytes.ReplaceAll(corrupted, half, append([]byte{half[0] ^ 1}, half[1:]...))
+		}
+		if err = errors.Join(err, readErr); !bytes.Equal(corrupted, content) {
 			isFound = true
-			err = errors.Join(err, os.WriteFile(path, bytes.ReplaceAll(content, signature[:], corrupted[:]), 0o600))
+			err = errors.Join(err, os.WriteFile(path, corrupted, 0o600))
 		}
 	}
 	if !isFound {

@@ -7,9 +7,11 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/base/fileowner"
 	"github.com/wilhaven/qcmesh/internal/storage/committhread"
 )
@@ -22,7 +24,7 @@ const (
 
 // CommitCounter counts a store's commits both in memory and in a mapped file beside the journal. A process that
 // is resumed from a checkpoint of its memory, as a container can be, finds a higher count in the file.
-// The file is never synced, because no process outlasts the page cache.
+// No commit syncs the file, because no process outlasts the page cache.
 // The zero value is closed and gives no signal. All methods are safe for concurrent use.
 type CommitCounter struct {
 	// mutex is not held during a write, so that a stalled disk does not block CountSignals.
@@ -41,8 +43,16 @@ func (c *CommitCounter) Open(directory string) error {
 		return err
 	}
 	content := make([]byte, counterFileSize)
-	_, _ = file.ReadAt(content, 0) // A new or damaged file may start at any count.
-	if _, err := file.WriteAt(content, 0); err != nil {
+	if _, err := file.ReadAt(content, 0); err != nil {
+		// The time exceeds any count that the file has lost. The truncation frees an unreadable sector.
+		binary.NativeEndian.PutUint64(content, encodeCount(uint64(time.Now().UnixNano())))
+		if err := file.Truncate(0); err != nil {
+			return errors.Join(err, file.Close())
+		}
+	}
+	// After the syncs, the file needs no free space at a start that follows a power loss.
+	_, err = file.WriteAt(content, 0)
+	if err = errors.Join(err, file.Sync(), atomicfile.SyncDirectory(directory)); err != nil {
 		return errors.Join(err, file.Close())
 	}
 	mapping, err := unix.Mmap(int(file.Fd()), 0, counterFileSize, unix.PROT_READ, unix.MAP_SHARED)
@@ -57,15 +67,17 @@ func (c *CommitCounter) Open(directory string) error {
 }
 
 // RecordCommit must precede the acknowledgements of a commit. It may block, and takes one caller at a time.
-func (c *CommitCounter) RecordCommit() {
+func (c *CommitCounter) RecordCommit() error {
 	c.mutex.Lock()
 	c.compareCounts()
 	c.commitCount++
 	file, content := c.file, binary.NativeEndian.AppendUint64(nil, encodeCount(c.commitCount))
 	c.mutex.Unlock()
-	if file != nil {
-		_, _ = file.WriteAt(content, 0) // The store still compares its journal before each commit.
+	if file == nil {
+		return nil
 	}
+	_, err := file.WriteAt(content, 0)
+	return err
 }
 
 // PrepareIncrement is RecordCommit for a caller that makes the write. It makes no system call.

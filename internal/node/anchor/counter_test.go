@@ -19,16 +19,16 @@ func openCounter(t *testing.T, directory string) *CommitCounter {
 
 // The second counter stands for the process in the period that the first has lost.
 func TestLaterCommitGivesOneSignal(t *testing.T) {
-	for name, resume := range map[string]func(*CommitCounter){"idle": func(*CommitCounter) {}, "during a commit": (*CommitCounter).RecordCommit} {
+	for name, resume := range map[string]func(*CommitCounter){"idle": func(*CommitCounter) {}, "during a commit": func(c *CommitCounter) { require.NoError(t, c.RecordCommit()) }} {
 		directory := t.TempDir()
 		counter := openCounter(t, directory)
-		counter.RecordCommit()
+		require.NoError(t, counter.RecordCommit())
 		later := openCounter(t, directory)
 		require.Equal(t, "signals after a mere start", counter.CountSignals()+later.CountSignals(), 0)
-		later.RecordCommit()
+		require.NoError(t, later.RecordCommit())
 		resume(counter)
 		require.Equal(t, name+": signals", counter.CountSignals(), 1)
-		counter.RecordCommit()
+		require.NoError(t, counter.RecordCommit())
 		require.NoError(t, counter.Close())
 		require.Equal(t, name+": signals after Close", counter.CountSignals(), 1)
 	}
@@ -43,7 +43,7 @@ func TestOwnCommitsGiveNoSignal(t *testing.T) {
 		}
 	})
 	for range 5000 {
-		counter.RecordCommit()
+		require.NoError(t, counter.RecordCommit())
 	}
 	readers.Wait()
 	require.Equal(t, "signals", counter.CountSignals(), 0)
@@ -52,10 +52,28 @@ func TestOwnCommitsGiveNoSignal(t *testing.T) {
 func TestTruncatedCounterFileIsRepaired(t *testing.T) {
 	directory := t.TempDir()
 	counter := openCounter(t, directory)
-	counter.RecordCommit()
+	require.NoError(t, counter.RecordCommit())
 	require.NoError(t, os.Truncate(filepath.Join(directory, counterFileName), 0))
-	counter.RecordCommit()
+	require.NoError(t, counter.RecordCommit())
 	require.Equal(t, "signals after the truncation", counter.CountSignals(), 0)
-	openCounter(t, directory).RecordCommit()
+	require.NoError(t, openCounter(t, directory).RecordCommit())
 	require.Equal(t, "signals after a later commit", counter.CountSignals(), 1)
+}
+
+func TestFailedWriteOfTheCountIsReported(t *testing.T) {
+	counter := openCounter(t, t.TempDir())
+	readOnly, err := os.Open(counter.file.Name())
+	require.NoError(t, err)
+	require.NoError(t, counter.file.Close())
+	counter.file = readOnly
+	require.Equal(t, "RecordCommit fails", counter.RecordCommit() != nil, true)
+}
+
+func TestStartAfterALostCountGivesASignal(t *testing.T) {
+	directory := t.TempDir()
+	counter := openCounter(t, directory)
+	require.NoError(t, counter.RecordCommit())
+	require.NoError(t, os.Truncate(filepath.Join(directory, counterFileName), 0))
+	openCounter(t, directory)
+	require.Equal(t, "signals", counter.CountSignals(), 1)
 }

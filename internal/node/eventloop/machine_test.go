@@ -59,7 +59,7 @@ func TestCommitCountRevealsACheckpointOfTheMemory(t *testing.T) {
 
 	marker := getMarker()
 	for range 100 { // The count exceeds that of any commits that the node still makes.
-		other.RecordCommit()
+		require.NoError(t, other.RecordCommit())
 	}
 	require.Equal(t, "the node notices a later commit", getMarker() != marker, true)
 }

@@ -38,7 +38,7 @@ type Request struct {
 	// Data is written at Offset, unless the file's modification time differs from ModificationTime, in Unix nanoseconds.
 	Data                     []byte
 	Offset, ModificationTime int64
-	// Journal, which is the written file, and Segment are checked afterwards. Counter comes last.
+	// Journal, which is the written file, and Segment are checked afterwards, or during an asynchronous write. Counter comes last.
 	Journal, Segment File
 	Counter          Increment
 }

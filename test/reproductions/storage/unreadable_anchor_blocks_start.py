@@ -21,6 +21,7 @@ def run_test(work_directory):
             for node in OWNERS:
                 with open(path := get_journal_path(mesh, node), "r+b") as file:
                     content, signature = file.read(), base64.b64decode(certificate["signatures"][0]["signature"])
+                    signature = signature[:32] if signature[:32] in content else signature[32:]  # A checksum may interrupt one half.
                     offset = copy_index * SECTOR_SIZE if is_header else (content.index, content.rindex)[copy_index](signature)
                     if IS_CONTROL:
                         os.pwrite(file.fileno(), bytes(SECTOR_SIZE), offset - offset % SECTOR_SIZE)

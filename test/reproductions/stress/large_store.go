@@ -16,6 +16,9 @@ import (
 
 const filledEpochCount = 12
 
+// prunePendingOffset is that of the field "prune pending" in the manifest, whose layout internal/storage/doc.go has.
+const prunePendingOffset = 64
+
 func createLargePopulation() *Population {
 	return createPopulation("c", 20000, 2000, getEnvInt("MEMBER_COUNT", 5), getEnvInt("THRESHOLD", 3))
 }
@@ -71,7 +74,7 @@ func init() {
 		}
 		isPrunePending := func() bool {
 			for index := range replicaCount {
-				if data, _ := os.ReadFile(m.GetDataDirectory(index) + "/MANIFEST"); len(data) > 56 && data[56] == 1 {
+				if data, _ := os.ReadFile(m.GetDataDirectory(index) + "/MANIFEST"); len(data) > prunePendingOffset && data[prunePendingOffset] == 1 {
 					return true
 				}
 			}

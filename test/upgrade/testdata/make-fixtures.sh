@@ -16,6 +16,10 @@
 #   clean-stop         The same, after SIGTERM.
 #   interrupted-prune  The same, after SIGKILL during a prune.
 #   large-store        Only a884166, which introduced its index format. One node after SIGKILL, with an index and a snapshot of several parts.
+#
+# 3cdeeb1f gets only this:
+#
+#   journaled-commits  Six nodes after SIGKILL, with acceptances that only their journals have.
 set -euo pipefail
 
 release=$1
@@ -143,6 +147,20 @@ accept_in_bulk() {
 }
 
 mkdir certificates keys identities receipts
+
+if [[ $release == 3cdeeb1f ]]; then
+  run_qcmesh init --nodes 6 --base-port "$base_port"
+  run_qcmesh identity renew --validity 170000h mesh/admin mesh/client mesh/nodes/node-?
+  start_nodes {0..5}
+  create_committee eur 7 >registry.jsonl
+  apply_updates registry.jsonl
+  accept_rounds eur 0 19
+  kill_nodes {0..5}
+  rm mesh/nodes/*/data/RESERVE
+  write_archive journaled-commits
+  exit
+fi
+
 run_qcmesh init --nodes 10 --base-port "$base_port"
 start_nodes {0..9}
 for committee in eur usd gbp; do create_committee "$committee" 7; done >registry.jsonl
