@@ -495,6 +495,7 @@ Bugs:
 - [A restore from before a retirement always failed](bugs/restore-after-retirement.md)
 - [A restore ID near 2^64 blocked every later restore](bugs/restore-id-overflow.md)
 - [A rollback of data/ lost stored evidence](bugs/restore-lost-evidence.md)
+- [A seal after a restore was forgotten](bugs/seal-after-restore-is-forgotten.md)
 - [A restore missed the proofs in moved anchor directories](bugs/restore-misses-moved-anchors.md)
 - [A restore did not replay the seal of an earlier restore](bugs/restore-omits-earlier-seal.md)
 - [A stored restore order vouched for an abandoned log](bugs/restore-order-outlives-its-log.md)

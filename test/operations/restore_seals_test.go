@@ -1,8 +1,10 @@
 package operations
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/model/registry"
@@ -82,4 +84,27 @@ func TestRestoreSealsARetiredGroupsEpochWhosePruneIsUnknown(t *testing.T) {
 	rollBack()
 	waitForRecoveryState(t, mesh, "qcmesh restore", owners...)
 	mesh.RunCommand(exitSuccess, "restore", "--all", confirmRegistryOwners).RequireText("seal 2 epochs")
+}
+
+func TestEndOfACommitteeReachesACopyWithoutTheJournal(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 6)
+	oldCopy, rollBack := copyAdminDirectory(t, mesh), mesh.BackUpDisks(mesh.ListOwners(0)...)
+	writeSeal := func(committee *demo.Committee) string {
+		return writeRegistryFile(t, &registry.Update{Seals: []registry.Range{{Committee: committee.Name, Epoch: committee.Epoch, ThroughRound: registry.AllRounds}}})
+	}
+	mesh.RegisterCommittee("continued")
+	mesh.RunCommand(exitSuccess, "registry", "apply", writeSeal(mesh.RegisterCommittee("ended-before")))
+	sealPath := writeSeal(mesh.RegisterCommittee("ended-after"))
+	rollBack()
+	waitForAnswers(t, mesh)
+	mesh.RunCommand(exitSuccess, "restore", "--all")
+	mesh.RunCommand(exitSuccess, "registry", "apply", sealPath).RequireText("The file seals")
+	updateCount := len(listJournalFiles(t, mesh, "*.update"))
+	mesh.RunCommand(exitSuccess, "registry", "apply", sealPath)
+	meshtest.RequireEqual(t, "count of updates after a repetition", len(listJournalFiles(t, mesh, "*.update")), updateCount)
+
+	path := filepath.Join(t.TempDir(), "next.jsonl")
+	meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "registry", "successors", "--output", path)
+	meshtest.RequireEqual(t, "continued committees", slices.Sorted(maps.Keys(readSuccessorEpochs(t, path))), []string{"continued"})
 }

@@ -19,7 +19,7 @@ type RollbackFacts struct {
 	NextEpochID uint32
 	// LostUpdates may have been stored, and cannot be replayed.
 	LostUpdates []UpdateHash
-	// ResolvedUpdates are lost updates whose facts have been repeated. That is permanent.
+	// ResolvedUpdates are lost updates whose facts have been repeated, and end records (ending.go). That is permanent.
 	ResolvedUpdates []UpdateHash
 }
 

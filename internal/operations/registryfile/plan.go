@@ -29,14 +29,18 @@ func Plan(state *registry.State, update *registry.Update, review func(*Effects) 
 	if err := validateNewKeys(state, update.Lineage); err != nil {
 		return nil, nil, err
 	}
+	ends := state.ListUnrecordedEnds(update)
 	if review != nil {
-		if err := review(describeEffects(state, preview)); err != nil {
+		effects := describeEffects(state, preview)
+		storedEnds := slices.DeleteFunc(slices.Clone(ends), func(seal registry.Range) bool { return slices.Contains(preview.Remainder.Seals, seal) })
+		effects.Seals = append(effects.Seals, describeRanges(storedEnds)...)
+		if err := review(effects); err != nil {
 			return nil, nil, err
 		}
 	}
 	warnings = listWarnings(state, preview, slices.Concat(update.Committees, preview.Reweighted))
 	warnings = append(warnings, listRestoredEpochs(state, update.Committees)...)
-	return splitUpdate(&preview.Remainder, state.Lineage()), warnings, nil
+	return append(splitUpdate(&preview.Remainder, state.Lineage()), registry.BuildEndRecords(ends)...), warnings, nil
 }
 
 // LocateError converts a *registry.ItemError about the file's update to a

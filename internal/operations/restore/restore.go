@@ -297,6 +297,9 @@ func (a *Restorer) resumeRestore(ctx context.Context, order *orderRecord, state 
 
 // finishRestore waits for the groups, and reports result together with what interrupted restores have sealed.
 func (a *Restorer) finishRestore(ctx context.Context, state *registry.State, result *Result, options Options) (*Result, error) {
+	if err := a.recordEnds(ctx, state); err != nil {
+		return nil, err
+	}
 	skipped, err := a.SyncWithJournal(ctx, state)
 	if err != nil {
 		return nil, err

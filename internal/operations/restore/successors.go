@@ -56,13 +56,10 @@ func listHighestEpochs(state *registry.State) (epochs []*registry.Epoch) {
 	return epochs
 }
 
-func (a *Restorer) planSuccessors(view *admin.RegistryView, epochs []*registry.Epoch) (_ *Successors, err error) {
-	// A restore seals every epoch, so only the journal shows which of them the authority had ended.
-	var isEnded map[meshclient.EpochName]bool
-	if slices.ContainsFunc(epochs, (*registry.Epoch).IsRestored) {
-		if isEnded, err = a.readEndedEpochs(); err != nil {
-			return nil, err
-		}
+func (a *Restorer) planSuccessors(view *admin.RegistryView, epochs []*registry.Epoch) (*Successors, error) {
+	isEnded, err := a.findEndedEpochs(view.State, epochs, func(journal.UpdateHash) bool { return true })
+	if err != nil {
+		return nil, err
 	}
 	successors := new(Successors)
 	for _, epoch := range epochs {
@@ -81,15 +78,55 @@ func (a *Restorer) planSuccessors(view *admin.RegistryView, epochs []*registry.E
 	return successors, nil
 }
 
-// readEndedEpochs returns the epochs that an update of the journal seals or prunes entirely for the authority.
-func (a *Restorer) readEndedEpochs() (map[meshclient.EpochName]bool, error) {
+// findEndedEpochs returns those of the restored epochs among epochs that the authority has ended.
+// A restore seals every epoch, so only an end record, or a counted update of the journal, shows that.
+func (a *Restorer) findEndedEpochs(state *registry.State, epochs []*registry.Epoch, isCounted func(journal.UpdateHash) bool) (map[meshclient.EpochName]bool, error) {
+	if !slices.ContainsFunc(epochs, (*registry.Epoch).IsRestored) {
+		return nil, nil
+	}
+	isJournaled, err := a.readEndedEpochs(isCounted)
+	isEnded := map[meshclient.EpochName]bool{}
+	for _, epoch := range epochs {
+		name := meshclient.GetEpochName(epoch)
+		isEnded[name] = epoch.IsRestored() && (isJournaled[name] || state.HasEndRecord(epoch))
+	}
+	return isEnded, err
+}
+
+// recordEnds logs the ends that only the journal may have. The replay of a lost epoch seals it, so the authority's own seal is not replayed.
+func (a *Restorer) recordEnds(ctx context.Context, state *registry.State) error {
+	index, err := a.Journal.ReadIndex()
+	if err != nil {
+		return err
+	}
+	epochs := listHighestEpochs(state)
+	isEnded, err := a.findEndedEpochs(state, epochs, index.WasApplied) // The journal also has seals that the mesh never stored.
+	if err != nil {
+		return err
+	}
+	var ends registry.Update
+	for _, epoch := range epochs {
+		if isEnded[meshclient.GetEpochName(epoch)] {
+			ends.Seals = append(ends.Seals, registry.Range{Committee: epoch.Name, Epoch: epoch.Number, ThroughRound: registry.AllRounds})
+		}
+	}
+	for _, update := range registry.BuildEndRecords(state.ListUnrecordedEnds(&ends)) {
+		if err := a.NewMeshReplayer(ctx, state).Apply(update); err != nil {
+			return fmt.Errorf("record the ended committees: %w", err)
+		}
+	}
+	return nil
+}
+
+// readEndedEpochs returns the epochs that a counted update of the journal seals or prunes entirely for the authority.
+func (a *Restorer) readEndedEpochs(isCounted func(journal.UpdateHash) bool) (map[meshclient.EpochName]bool, error) {
 	paths, err := a.Journal.ListPaths(journal.UpdateSuffix)
 	if err != nil {
 		return nil, err
 	}
 	isEnded := map[meshclient.EpochName]bool{}
 	for _, path := range paths {
-		_, update, err := a.Journal.ReadEntry(path)
+		entry, update, err := a.Journal.ReadEntry(path)
 		if err != nil {
 			return nil, err
 		}
@@ -101,6 +138,9 @@ func (a *Restorer) readEndedEpochs() (map[meshclient.EpochName]bool, error) {
 		seals := slices.DeleteFunc(update.Seals, func(seal registry.Range) bool {
 			return isReused[meshclient.EpochName{Committee: seal.Committee, Epoch: seal.Epoch}]
 		})
+		if len(seals)+len(update.Prunes) == 0 || !isCounted(journal.FormatUpdateHash(entry.Hash)) {
+			continue
+		}
 		for _, rounds := range slices.Concat(seals, update.Prunes) {
 			if rounds.ThroughRound == registry.AllRounds {
 				isEnded[meshclient.EpochName{Committee: rounds.Committee, Epoch: rounds.Epoch}] = true
