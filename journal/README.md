@@ -454,6 +454,7 @@ Decisions:
 - [Porting the reproductions of restores, storage and topology](decisions/ported-restore-and-storage-reproductions.md)
 - [Restore IDs ran ahead of the clock](decisions/restore-ids.md)
 - [The dry run of a restore hid its scope](decisions/restore-plan.md)
+- [Which of two logs a replay follows, and when an import takes effect](decisions/abandoned-logs-and-late-imports.md)
 - [A restore replays only what is known to be real](decisions/restore-replays-only-known-facts.md)
 
 Bugs:
@@ -496,6 +497,7 @@ Bugs:
 - [A restore ID near 2^64 blocked every later restore](bugs/restore-id-overflow.md)
 - [A rollback of data/ lost stored evidence](bugs/restore-lost-evidence.md)
 - [A seal after a restore was forgotten](bugs/seal-after-restore-is-forgotten.md)
+- [A replay mixed an abandoned log with the current one](bugs/replay-mixes-histories.md)
 - [A restore missed the proofs in moved anchor directories](bugs/restore-misses-moved-anchors.md)
 - [A restore did not replay the seal of an earlier restore](bugs/restore-omits-earlier-seal.md)
 - [A stored restore order vouched for an abandoned log](bugs/restore-order-outlives-its-log.md)

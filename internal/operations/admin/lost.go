@@ -27,6 +27,7 @@ func (a *Admin) replayLostUpdates(ctx context.Context, index *journal.Index, sta
 		return nil, nil
 	}
 	replayer := a.NewMeshReplayer(ctx, state)
+	replayer.omitsActivations = true
 	skipped, err := replayer.ReplayLost(index, markers)
 	for _, warning := range replayer.Warnings {
 		a.ReportProgress("warning: %s", warning)

@@ -40,6 +40,10 @@ type Replayer struct {
 	Warnings                  []string
 	// ReplayedEpochs has the epochs that the entries have registered.
 	ReplayedEpochs []meshclient.EpochName
+	// omitsActivations is set outside a restore, where nothing has checked that a group's nodes exist and are ready.
+	omitsActivations bool
+	// histories is set by ReplayLost.
+	histories *histories
 }
 
 // NewMeshReplayer writes each update to the journal first, so that a rerun knows the owners' files of it.
@@ -88,7 +92,7 @@ func (r *Replayer) DrainRetiredGroups() error {
 	return nil
 }
 
-// ReplayEntries applies the facts in paths that the log lacks, and returns the invalid entries.
+// ReplayEntries applies the facts in paths that the log lacks, and returns the invalid entries. It must follow ReplayLost.
 func (r *Replayer) ReplayEntries(index *journal.Index, paths []string) ([]SkippedEntry, error) {
 	// An earlier restore may have shortened the log and so disordered the names.
 	// An invalid entry is therefore tried again for as long as others succeed.
@@ -106,7 +110,7 @@ func (r *Replayer) ReplayEntries(index *journal.Index, paths []string) ([]Skippe
 			if update = replay; omittedPruneCount > 0 {
 				r.Warnings = append(r.Warnings, fmt.Sprintf("sealing %d ranges instead of pruning them, because no log is known to have applied %s", omittedPruneCount, path))
 			}
-			status, err := r.State.CheckUpdate(update)
+			status, err := r.checkReplay(entry, update)
 			if err != nil {
 				skipped = append(skipped, SkippedEntry{path, entry.Hash, update, err, r.State.LostUpdates.IsResolved(entry.Hash)})
 				if err := r.replayRevocations(update); err != nil {
@@ -128,6 +132,22 @@ func (r *Replayer) ReplayEntries(index *journal.Index, paths []string) ([]Skippe
 		}
 		paths = ListSkippedPaths(skipped)
 	}
+}
+
+// checkReplay removes from update, the replay of entry, the groups that the mesh does not have, and validates the rest.
+func (r *Replayer) checkReplay(entry journal.Entry, update *registry.Update) (registry.UpdateStatus, error) {
+	hash := journal.FormatUpdateHash(entry.Hash)
+	if r.histories.omitAbandonedGroups(r.State, hash, update) {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("omitting the activations and drains in %s, because a later restore has continued without those groups", entry.Path))
+	}
+	if r.omitsActivations && update.GroupCount > r.State.GroupCount() {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("omitting the activation in %s; if the mesh has %d groups, run `qcmesh topology activate`", entry.Path, update.GroupCount))
+		update.GroupCount = r.State.GroupCount()
+	}
+	if err := r.histories.checkKeysCurrent(r.State, hash, update); err != nil {
+		return 0, err
+	}
+	return r.State.CheckUpdate(update)
 }
 
 // replayImpliedSeals seals the ranges that the update lost prunes. Their seals may have come from a restore, which BuildReplay omits.
@@ -217,6 +237,9 @@ func BuildReplay(state *registry.State, update registry.Update) *registry.Update
 func (r *Replayer) ReplayLost(index *journal.Index, markers []journal.Confirmation) ([]SkippedEntry, error) {
 	paths, err := index.ListMarkedPaths(markers)
 	if err != nil {
+		return nil, err
+	}
+	if r.histories, err = readHistories(index, paths); err != nil {
 		return nil, err
 	}
 	confirmedPaths, err := index.ListMarkedPaths(slices.DeleteFunc(slices.Clone(markers), func(marker journal.Confirmation) bool { return marker.LogSize == journal.UnknownLogSize }))
