@@ -51,7 +51,7 @@ groups:
         annotations:
           summary: >-
             Group {{ $labels.group }} waits for an operator. If no machine of it was rolled back or copied, run qcmesh resume.
-            If one was, or if you do not know, run qcmesh restore --group {{ $labels.group }}.
+            If one was, or if you do not know, run qcmesh backup import and then qcmesh restore --group {{ $labels.group }}.
 
       - alert: QcmeshNeedsRestore
         expr: max by (job, group) (qcmesh_needs_restore) == 1

@@ -62,7 +62,7 @@ tests:
             exp_annotations:
               summary: >-
                 Group 0 waits for an operator. If no machine of it was rolled back or copied, run qcmesh resume.
-                If one was, or if you do not know, run qcmesh restore --group 0.
+                If one was, or if you do not know, run qcmesh backup import and then qcmesh restore --group 0.
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 2m

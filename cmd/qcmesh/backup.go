@@ -92,7 +92,7 @@ func newBackupVerifyCommand(global *globalOptions) *cobra.Command {
 		Use:   "verify DIR",
 		Short: "Check a backup, or snapshots of data/, without a mesh",
 		Long: "Check every hash, signature and proof of the backup in DIR, and every checksum of each copy of a node's data/ in or below DIR.\n" +
-			"It changes no file and starts nothing. Exit status 1 means damage, or a store that is in use.",
+			"It changes no file and starts nothing. Exit status 1 means damage, a store that is in use, or a proof, revocation or parent that the mesh has lost.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			report, err := backup.Verify(command.Context(), arguments[0], printProgress)
@@ -134,9 +134,9 @@ func printBackupReport(w io.Writer, report *backup.Report) {
 func newBackupImportCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "import DIR",
-		Short: "Bring an old copy of the admin directory up to date from a backup, before a restore",
+		Short: "Give the admin directory and the mesh what only a backup has",
 		Long: "Add the backup's updates and proofs to the journal, from which a restore replays them, and adopt its address book if that is newer.\n" +
-			"It contacts no node, and can be repeated.",
+			"If group 0 is ready, the mesh gets them at once. Otherwise the command names what is still to run. It can be repeated.",
 		Args: cobra.ExactArgs(1),
 	}
 	addAdoptFlag(command)
@@ -147,7 +147,7 @@ func newBackupImportCommand(global *globalOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		result, err := source.Import(mesh, *isConfirmed)
+		result, err := source.Import(ctx, mesh, *isConfirmed)
 		if errors.Is(err, backup.ErrSupersededUpdates) {
 			return fmt.Errorf("%w; pass --%s if no thief of that key can have changed the backup", err, confirmFlag)
 		} else if err != nil {
@@ -155,6 +155,12 @@ func newBackupImportCommand(global *globalOptions) *cobra.Command {
 		}
 		return global.printResult(result, func(w io.Writer) {
 			fmt.Fprintf(w, "Added %d updates and %d proofs to the journal. The admin directory has address book version %d.\n", result.UpdateCount, result.ProofCount, result.AddressBookVersion)
+			for _, step := range result.NextSteps {
+				fmt.Fprintf(w, "The mesh may still lack them, because %s.\n", escapeControlCharacters(step))
+			}
+			if len(result.NextSteps) == 0 {
+				fmt.Fprintln(w, "The mesh has the backup's updates and proofs.")
+			}
 		})
 	})
 }

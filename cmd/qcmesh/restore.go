@@ -102,6 +102,9 @@ func newRestoreCommand(global *globalOptions) *cobra.Command {
 func printRestorePlan(w io.Writer, plan *restore.Result) {
 	fmt.Fprintf(w, "A restore would seal the committee epochs of groups %v.\n", plan.Groups)
 	fmt.Fprintln(w, "No other copy of their nodes may start again: it would not know the seals.")
+	if plan.MayLackEpochs {
+		fmt.Fprintln(w, "It knows only the quarantines and revocations of the nodes and of admin/. Run `qcmesh backup import DIR` first, if you have not.")
+	}
 	if plan.ReplayedUpdateCount > 0 {
 		fmt.Fprintf(w, "It would replay %d updates, with %d prunes.\n", plan.ReplayedUpdateCount, plan.ReplayedPruneCount)
 	}
@@ -145,6 +148,9 @@ func printNextSteps(w io.Writer, meshDirectory string, result *restore.Result) {
 		fmt.Fprintf(w, "%s.\n", line)
 	}
 	fmt.Fprintf(w, "%s lists every epoch and warning.\n", escapeControlCharacters(result.ResultFile))
+	if result.MayLackEpochs {
+		fmt.Fprintln(w, "If you have a backup and have not imported it, run `qcmesh backup import DIR` before you register an epoch.")
+	}
 	if result.SuccessorFile != "" {
 		fmt.Fprintf(w, "Check the members of the %d successor epochs in this file, and register them:\n  %s\n",
 			result.SuccessorCount, formatCommand(meshDirectory, "registry", "apply", result.SuccessorFile))

@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
@@ -39,4 +40,26 @@ func TestBackupSavesANodeRevocationAfterARollbackOfTheAddressBook(t *testing.T) 
 	saved, err := topology.OpenAddressBook(mesh.LoadNode(4).Genesis.Anchor, nil, []byte(readText(t, filepath.Join(directory, config.AddressBookFile))))
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "minimum key generation of node-4", saved.Nodes[4].Keys.MinGeneration, mesh.LoadNode(4).AddressBook.Nodes[4].Keys.MinGeneration)
+}
+
+func TestLateImportTakesEffectOrNamesTheNextStep(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 6)
+	committee, owners := mesh.RegisterCommittee("eur"), mesh.ListOwners(0)
+	rollBackAndRestore := backUpMesh(t, mesh)
+	quarantineSharedMembers(t, mesh, committee, 1)
+	applyRevocation(mesh, committee.GetMemberID(0))
+	directory := createBackup(t, mesh)
+	rollBackAndRestore()
+	committee.Epoch = rollEpochs(t, mesh)["eur"]
+	mesh.RunCommand(exitSuccess, "backup", "create", directory)
+	meshtest.RunCommand(t, exitNegative, "backup", "verify", directory).RequireText("lacks 4 facts of registry-1.jsonl", "qcmesh backup import")
+
+	mesh.StopNodes(owners...)
+	mesh.RunCommand(exitSuccess, "backup", "import", directory).RequireText("The mesh may still lack them", "this command again")
+	mesh.StartNodes(owners...)
+	mesh.RunCommand(exitSuccess, "backup", "import", directory).RequireText("The mesh has the backup's updates and proofs")
+	meshtest.RequireEqual(t, "weight", mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonBelowThreshold).Weight, 3)
+	mesh.RunCommand(exitSuccess, "backup", "create", directory)
+	verifyBackup(t, directory)
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/membership"
 	"github.com/wilhaven/qcmesh/internal/operations/registryexport"
 )
 
@@ -60,27 +59,4 @@ func readAddressBook(directory string, genesis registry.Genesis) (authority.Sign
 		return nil, nil, fmt.Errorf("%s is damaged or from another mesh: %w", path, err)
 	}
 	return signed, book, nil
-}
-
-// ImportResult is the effect of Import.
-type ImportResult struct {
-	ImportCounts
-	AddressBookVersion uint64 `json:"addressBookVersion,string"`
-}
-
-// Import adds the updates and proofs of all logs to the journal of mesh, from which a restore replays them, and then
-// adopts the address book if it is newer. It contacts no node, and can be repeated. See ImportLog for acceptsSuperseded.
-func (b *Backup) Import(mesh *membership.Manager, acceptsSuperseded bool) (result ImportResult, err error) {
-	for index, log := range b.manifest.Logs {
-		counts, err := ImportLog(mesh.Admin, log.getPrefix(b.directory), b.histories[index].State, acceptsSuperseded)
-		if err != nil {
-			return result, err
-		}
-		result.UpdateCount += counts.UpdateCount
-		result.ProofCount += counts.ProofCount
-	}
-	if result.AddressBookVersion, err = mesh.ImportAddressBook(b.signedBook); err != nil {
-		return result, fmt.Errorf("the journal has the backup's updates and proofs, but %s is not adopted: %w", filepath.Join(b.directory, config.AddressBookFile), err)
-	}
-	return result, nil
 }

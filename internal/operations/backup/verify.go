@@ -129,6 +129,10 @@ func (r *Report) addBackup(b *Backup) {
 				r.addProblem("%s: entry %d: %s", summary.Name, event.RegistrySize-1, event.Message)
 			}
 		}
+		if lost := registryexport.ListLostRestrictions(state, b.getCurrentHistory().State); len(lost) > 0 {
+			r.addProblem("the mesh's current log lacks %d facts of %s (%s), so signers or identities may count that must not; run `qcmesh backup import`",
+				len(lost), summary.Name, lost[0])
+		}
 		r.Backup.Logs = append(r.Backup.Logs, summary)
 	}
 }

@@ -14,16 +14,17 @@ const UndeclaredAnchorAdvice = "after a power loss, or a restart while a site is
 
 // formatAdvice returns what an operator must run for the group, or "".
 func (g *GroupStatus) formatAdvice() string {
+	const importAdvice = ". Before a restore, run `qcmesh backup import DIR`: the backup may have the only copy of a quarantine or a revocation"
 	switch {
 	case g.NeedsResume:
 		return fmt.Sprintf("nothing vouches for its disks. If none of its machines was rolled back to a snapshot or a backup, and no copy of one will start, "+
-			"run `qcmesh resume`. Otherwise, or if you do not know, run `qcmesh restore --group %d` (--all for the whole mesh), which seals its epochs", g.ID)
+			"run `qcmesh resume`. Otherwise, or if you do not know, run `qcmesh restore --group %d` (--all for the whole mesh), which seals its epochs", g.ID) + importAdvice
 	case g.NeedsRestore && g.Health != Unavailable:
 		return "a reverted owner has left two values for one registry entry, so the registry takes no change, and quarantines stay pending. " +
 			"Reconnect any node that may have that entry, or run `qcmesh restore`, which seals the group's epochs"
 	case g.NeedsRestore:
 		return "too many of its disks are known to be stale or empty, which `qcmesh resume` cannot override. " +
-			"Put their latest data back, or run `qcmesh restore`, which seals its epochs"
+			"Put their latest data back, or run `qcmesh restore`, which seals its epochs" + importAdvice
 	}
 	return ""
 }

@@ -100,6 +100,27 @@ func listLostFacts(abandoned *History, continued *registry.State, commonSize uin
 	for node := range lineage.Node(c.abandoned.Lineage().NodeCount()) {
 		c.compareLineage(node)
 	}
+	c.compareRestrictions()
+	if err := continued.GetAuthorityChain().CheckExtends(c.abandoned.GetAuthorityChain()); err != nil {
+		c.addLostFact("the authority key of generation %d is missing", len(c.abandoned.GetAuthorityChain()))
+	}
+	return c.lostFacts
+}
+
+// ListLostRestrictions describes the proofs, revocations and parents of abandoned without which continued counts a signer or admits an identity.
+func ListLostRestrictions(abandoned, continued *registry.State) []string {
+	c := factComparison{abandoned: abandoned, continued: continued}
+	c.compareRestrictions()
+	return c.lostFacts
+}
+
+func (c *factComparison) compareRestrictions() {
+	continued := c.continued
+	for node := range lineage.Node(c.abandoned.Lineage().NodeCount()) {
+		if kept, isDeclared := continued.Lineage().FindNode(c.abandoned.Lineage().GetID(node)); isDeclared {
+			c.compareAncestry(node, kept)
+		}
+	}
 	for _, proof := range c.abandoned.Signers.ListEvidence() {
 		if continued.Signers.FindEvidence(proof.PublicKey) == nil {
 			c.addLostFact("the evidence against %s is missing", proof.PublicKey)
@@ -110,10 +131,6 @@ func listLostFacts(abandoned *History, continued *registry.State, commonSize uin
 			c.addLostFact("the revocation of the identity %q is missing", name)
 		}
 	}
-	if err := continued.GetAuthorityChain().CheckExtends(c.abandoned.GetAuthorityChain()); err != nil {
-		c.addLostFact("the authority key of generation %d is missing", len(c.abandoned.GetAuthorityChain()))
-	}
-	return c.lostFacts
 }
 
 // compareEpoch requires a seal, because an epoch that returns without its records could accept a second digest.
@@ -140,6 +157,12 @@ func (c *factComparison) compareLineage(node lineage.Node) {
 	if lostKey, isSigner := lostGraph.GetPublicKey(node); isSigner && lostKey != keptKey {
 		c.addLostFact("the key %s of %q is missing", lostKey, id)
 	}
+}
+
+// compareAncestry compares the revocation and the parents of an ID, which is node in c.abandoned and kept in c.continued.
+func (c *factComparison) compareAncestry(node, kept lineage.Node) {
+	lostGraph, keptGraph := c.abandoned.Lineage(), c.continued.Lineage()
+	id := lostGraph.GetID(node)
 	if c.abandoned.Signers.GetLineageRevocation(node).IsLogged() && !c.continued.Signers.GetLineageRevocation(kept).IsLogged() {
 		c.addLostFact("the revocation of %q is missing", id)
 	}
