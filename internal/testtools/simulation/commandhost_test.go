@@ -58,7 +58,7 @@ func newCommandHost(directory string, shape meshConfig, random *rand.Rand, trace
 	h.completedSteps = make(map[*node]topology.GrowthStep)
 	h.handler.Handle(qcmeshv1connect.NewAdminServiceHandler(adminService{host: h}))
 	h.handler.Handle(qcmeshv1connect.NewVerifierServiceHandler(adminService{host: h}))
-	requireSuccess("init", meshdirectory.Init(meshdirectory.Options{Directory: directory, NodeCount: len(h.nodes), Replicas: shape.replicas, Mesh: meshName, IsTestMesh: true}))
+	requireSuccess("init", meshdirectory.Init(meshdirectory.Options{Directory: directory, NodeCount: len(h.nodes), Replicas: shape.replicas, Mesh: meshName}))
 	var err error
 	h.initial, err = meshdirectory.LoadMesh(directory)
 	requireSuccess("init", err)
