@@ -626,6 +626,7 @@ Bugs:
 
 - [A commit's checks preceded its write, and one of its errors was dropped](bugs/commit-checks-preceded-the-write.md)
 - [Damage at the end of a journal passed for a torn write](bugs/journal-damage-passed-for-a-torn-write.md)
+- [`status` hid full anchor volumes](bugs/status-hides-full-anchor-volume.md)
 - [Nodes acknowledged writes to deleted files](bugs/commits-to-deleted-files.md)
 - [One failed sync marked an intact disk corrupt](bugs/failed-sync-as-corruption.md)
 - [A frozen file system blocked the event loop](bugs/frozen-data-volume.md)

@@ -162,6 +162,7 @@ func (l *Log) Tick() {
 	l.Proofs.ResendProofs()
 	l.driveBarriers()
 	l.waiters.expireWaiters()
+	l.Acceptor.RetryArchive()
 }
 
 // IsBusy reports whether a resend or a deadline is pending, so that Tick must run more often.
