@@ -207,6 +207,7 @@ Decisions:
 
 Bugs:
 
+- [An accepted release was in no period of `acceptances`](bugs/acceptance-in-no-period.md)
 - [An auditor was denied WatchEvidence](bugs/auditor-watch.md)
 - [A conflict on a pruned key left no evidence if the key changed its group](bugs/conflict-on-moved-key.md)
 - [Conflicts without a record left no evidence](bugs/conflicts-without-a-record.md)

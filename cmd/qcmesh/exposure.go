@@ -99,6 +99,10 @@ func printCompleteness(w io.Writer, c *reports.Completeness, maxEpochCount int) 
 	for _, group := range c.IncompleteGroups {
 		fmt.Fprintf(w, "The list is incomplete: no majority of group %d answered.\n", group)
 	}
+	if len(c.UnansweredOwners) > 0 {
+		fmt.Fprintf(w, "The list may be incomplete: the owners %v did not answer. A release that only they have held in this period keeps that time when it is accepted later. "+
+			"List the period again once they are ready or replaced.\n", c.UnansweredOwners)
+	}
 	for _, epoch := range c.IncompleteEpochs[:min(len(c.IncompleteEpochs), maxEpochCount)] {
 		fmt.Fprintf(w, "The list is incomplete: committee %q epoch %d was pruned or restored.\n", epoch.Committee, epoch.Epoch)
 	}

@@ -91,6 +91,20 @@ func TestAuditorListsAcceptancesOfPeriod(t *testing.T) {
 	meshtest.RequireEqual(t, "rounds without group 1", listAcceptedRounds(t, auditor, exitHold, sinceEver, "--committee", "eur"), []uint64{first})
 }
 
+// The stopped owners may have held a request in the period, whose time a later acceptance would keep.
+func TestPeriodIsIncompleteUntilEveryOwnerAnswers(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	boundary := acceptAtAllOwners(t, mesh, mesh.RegisterCommittee("eur"), 1)
+	mesh.KillNodes(0, 1)
+	output := mesh.RunCommand(exitHold, "acceptances", sinceEver, "--until", boundary)
+	if !strings.Contains(output.Stderr, "[node-0 node-1] did not answer") || strings.Count(output.Stdout, "\n") != 1 {
+		t.Fatalf("the output is %+v, expected one line and a message that names node-0 and node-1", output)
+	}
+	mesh.StartNodes(0, 1)
+	meshtest.RequireEqual(t, "rounds with all owners", listAcceptedRounds(t, mesh.Directory, exitSuccess, sinceEver, "--until", boundary), []uint64{1})
+}
+
 func TestAcceptancesAfterARestoreAreIncomplete(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)

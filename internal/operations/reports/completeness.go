@@ -28,6 +28,9 @@ type Completeness struct {
 	MayLackEpochs bool `json:"mayLackEpochs,omitempty"`
 	// IncompleteGroups serve a selected epoch, but no majority of their owners answered.
 	IncompleteGroups []topology.GroupID `json:"incompleteGroups,omitempty"`
+	// UnansweredOwners are the other owners without an answer. Only a list of a period needs them, because a release
+	// has the time of its earliest endorsement, which may be that of a held request at a minority.
+	UnansweredOwners []topology.NodeID `json:"unansweredOwners,omitempty"`
 	// IncompleteEpochs are selected, and were pruned or restored.
 	IncompleteEpochs []meshclient.EpochName `json:"incompleteEpochs,omitempty"`
 	// PrunedEpochCount is the number of IncompleteEpochs that are entirely pruned, as by retention.
@@ -38,7 +41,7 @@ type Completeness struct {
 
 // IsCompleteForRetainedEpochs reports whether the list lacks at most those of entirely pruned epochs.
 func (c *Completeness) IsCompleteForRetainedEpochs() bool {
-	return !c.RolledBack && c.JournalError == "" && !c.MayLackEpochs && len(c.IncompleteGroups) == 0 && len(c.IncompleteEpochs) == c.PrunedEpochCount
+	return !c.RolledBack && c.JournalError == "" && !c.MayLackEpochs && len(c.IncompleteGroups)+len(c.UnansweredOwners) == 0 && len(c.IncompleteEpochs) == c.PrunedEpochCount
 }
 
 // ListScope is what a list of releases selects.
@@ -60,7 +63,7 @@ func (s *ListScope) followsRestores(state *registry.State) bool {
 	return s.Since.After(time.Unix(0, int64(min(latestID, math.MaxInt64))).Add(meshdirectory.ClockTolerance))
 }
 
-// AssessCompleteness updates state, and completes result, which has the IncompleteGroups and the PrunedThrough of a finished scan.
+// AssessCompleteness updates state, and completes result, which has the IncompleteGroups, UnansweredOwners and PrunedThrough of a finished scan.
 func (a *Reporter) AssessCompleteness(ctx context.Context, state *registry.State, scope ListScope, result *Completeness) error {
 	// The journal is read before the log, or else a concurrent update would look like a rollback.
 	index, journalErr := a.Journal.ReadIndex()

@@ -70,7 +70,7 @@ func (a *Pruner) WriteAcceptances(ctx context.Context, query AcceptanceQuery, ou
 	if err := e.exportGroups(ctx, groups, output, scans.scanGroup); err != nil {
 		return nil, err
 	}
-	result := &reports.Completeness{IncompleteGroups: slices.Sorted(slices.Values(scans.incompleteGroups))}
+	result := &reports.Completeness{IncompleteGroups: slices.Sorted(slices.Values(scans.incompleteGroups)), UnansweredOwners: slices.Sorted(slices.Values(scans.unansweredOwners))}
 	if !scans.isPrunedTimeUnknown {
 		result.PrunedThrough = time.UnixMilli(scans.prunedUnixMilli).UTC()
 	}
@@ -85,6 +85,7 @@ type periodScans struct {
 
 	mutex               sync.Mutex
 	incompleteGroups    []topology.GroupID
+	unansweredOwners    []topology.NodeID
 	prunedUnixMilli     int64
 	isPrunedTimeUnknown bool
 }
@@ -103,6 +104,11 @@ func (p *periodScans) scanGroup(ctx context.Context, scan reports.GroupScan) (qu
 		}
 	default:
 		p.prunedUnixMilli = max(p.prunedUnixMilli, prunedTime.UnixMilli())
+		for slot, owner := range p.admin.ListOwners(scan.Group) {
+			if !ended.Has(slot) && slices.Contains(p.servingGroups, scan.Group) {
+				p.unansweredOwners = append(p.unansweredOwners, owner)
+			}
+		}
 	}
 	return ended, ctx.Err()
 }

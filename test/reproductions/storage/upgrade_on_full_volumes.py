@@ -11,7 +11,12 @@ RELEASE, FULL_NODES = os.environ.get("RELEASE", "e26886b"), [3, 4]
 
 
 def list_acceptances(mesh):
-    lines = mesh.run_command("acceptances", "--since", "2000-01-01T00:00:00Z").stdout.splitlines()
+    """A majority of the owners suffices, so the only allowed reason for an incomplete list is that the others did not answer."""
+    result = mesh.run_command("acceptances", "--since", "2000-01-01T00:00:00Z", must_succeed=False)
+    reasons = [line for line in result.stderr.splitlines() if line.startswith("The list")]
+    if result.returncode != 0 and (result.returncode != 3 or len(reasons) != 1 or "did not answer" not in reasons[0]):
+        raise RuntimeError(f"qcmesh acceptances exited with status {result.returncode}: {result.stderr}")
+    lines = result.stdout.splitlines()
     return {(line["committee"], line["epoch"], line["round"], line["headDigest"]) for line in map(json.loads, lines)}
 
 
