@@ -213,6 +213,7 @@ Bugs:
 - [Conflicts without a record left no evidence](bugs/conflicts-without-a-record.md)
 - [A lagging coordinator listed its own lone mark](bugs/coordinator-lists-own-minority-mark.md)
 - [A reader of evidence skipped a proof (ANSWER-3)](bugs/evidence-reader-skips-proof.md)
+- [`explain` disagreed with the mesh](bugs/explain-disagrees-with-mesh.md)
 - [Exposure after a late parent](bugs/exposure-after-late-parent.md)
 - [The exposure list changed between runs](bugs/exposure-changed-between-runs.md)
 - [An exposure was complete although a restore may lack epochs](bugs/exposure-ignores-erased-epochs.md)

@@ -18,18 +18,17 @@ import (
 // evaluation explains a certificate of a registered epoch.
 type evaluation struct {
 	*Explanation
-	signed   *certificate.Certificate
-	view     *reports.KeyView
-	facts    verdict.Facts
-	decision verdict.Decision
-	// chosen has, by member index, the position of the member's first valid signature, or else of its first.
-	chosen map[int]int
+	signed     *certificate.Certificate
+	view       *reports.KeyView
+	facts      verdict.Facts
+	decision   verdict.Decision
+	signatures verdict.Signatures
 	// dissenting are the members with a recorded statement for another digest.
 	dissenting bitset.Set
 	// newlyConflicting are the members against which a submission of the certificate would be new evidence.
 	newlyConflicting bitset.Set
-	// isMarked is set if the certificate's own digest may have been accepted.
-	isMarked bool
+	// marks are the digests that may have been accepted.
+	marks []certificate.Digest
 }
 
 func newEvaluation(e *Explanation, signed *certificate.Certificate, view *reports.KeyView) *evaluation {
@@ -61,7 +60,11 @@ func (v *evaluation) joinRecord() {
 	v.newlyConflicting = v.dissenting & v.facts.Valid &^ v.facts.Conflicting &^ v.facts.Unlogged &^ v.view.Epoch.Accused
 	v.facts.Conflicting |= v.dissenting & v.facts.Valid
 	v.PossiblyAcceptedDigests, v.HistoryIncomplete = record.GetPossiblyAcceptedDigests(), v.view.Epoch.MayLackHistory(v.Round)
-	v.isMarked = slices.ContainsFunc(v.PossiblyAcceptedDigests, func(digest []byte) bool { return slices.Equal(digest, v.signed.HeadDigest[:]) })
+	for _, digest := range v.PossiblyAcceptedDigests {
+		if len(digest) == len(certificate.Digest{}) {
+			v.marks = append(v.marks, certificate.Digest(digest))
+		}
+	}
 }
 
 func (v *evaluation) explainDecision() {
@@ -85,9 +88,14 @@ func (v *evaluation) explainDecision() {
 		v.addFinding("WARNING: the mesh has not seen this certificate. Submitting it permanently quarantines %s, which signed another digest for this round.",
 			strings.Join(v.listIDs(v.newlyConflicting), ", "))
 	}
-	if excluded := v.facts.Valid & (v.view.Epoch.Accused | v.view.Epoch.Revoked); excluded != 0 {
+	if excluded := v.getExcluded(); excluded != 0 {
 		v.addStep("See why a signer no longer counts, and which other committees it affects.", "signer", "show", v.listIDs(excluded)[0])
 	}
+}
+
+// getExcluded returns the certificate's signers that the registry log excludes.
+func (v *evaluation) getExcluded() bitset.Set {
+	return v.signatures.Present&v.view.Epoch.Accused | v.facts.Valid&v.view.Epoch.Revoked
 }
 
 func (v *evaluation) explainUnreadRecord() {
@@ -115,7 +123,7 @@ func (v *evaluation) describeRefusal() string {
 func (v *evaluation) explainAcceptance() {
 	v.setVerdict(certificate.VerdictAccept, certificate.ReasonQuorumMet)
 	v.addFinding("%d independent members have signed, and the threshold is %d.", *v.Weight, v.Threshold)
-	if v.isMarked {
+	if slices.Contains(v.marks, v.signed.HeadDigest) {
 		v.addFinding("This digest may already have been accepted, and paid.")
 		v.addRecordStep("See when, and for which client.")
 	}
@@ -170,11 +178,7 @@ func (v *evaluation) explainSeal() {
 }
 
 func (v *evaluation) explainLowWeight() {
-	if v.isMarked {
-		v.setVerdict(certificate.VerdictRefuse, certificate.ReasonQuorumLost)
-	} else {
-		v.setVerdict(certificate.VerdictRefuse, certificate.ReasonBelowThreshold)
-	}
+	v.setVerdict(certificate.VerdictRefuse, verdict.RefineReason(v.decision.Reason, v.signed.HeadDigest, v.marks))
 	v.addFinding("%d of its %d signatures count, and the threshold is %d.", *v.Weight, len(v.Signers), v.Threshold)
 	if !v.adviseReconciliation() {
 		v.adviseOnSigners()
@@ -197,7 +201,7 @@ func (v *evaluation) adviseReconciliation() (isNeeded bool) {
 		return false
 	}
 	v.addRecordStep("Do not pay, and do not reissue yet. Compare the ledger with what the mesh has recorded.")
-	if v.facts.Valid&(v.view.Epoch.Accused|v.view.Epoch.Revoked) != 0 {
+	if v.getExcluded() != 0 {
 		v.addStep(`List every release that has lost its quorum, and follow "Reconcile" in docs/operations.md.`, "evidence", "exposure", "--all", "--quorum-lost")
 	}
 	return true

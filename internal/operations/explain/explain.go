@@ -1,5 +1,5 @@
 // Package explain predicts the verdict on a certificate, and says in plain words what causes it
-// and what to do. It does no I/O, and applies the verifiers' own rule, verdict.Evaluate.
+// and what to do. It does no I/O, and applies the verifiers' own rules, those of package verdict.
 package explain
 
 import (
@@ -73,10 +73,27 @@ func ExplainCertificate(signed *certificate.Certificate, view *reports.KeyView) 
 	default:
 		newEvaluation(e, signed, view).explainDecision()
 	}
+	if view.Latest != nil {
+		e.explainMissingEntries(ExplainCertificate(signed, view.Latest), view.Status)
+	}
 	if view.Log.Warning != "" {
 		e.addFinding("Note: %s.", view.Log.Warning)
 	}
 	return e
+}
+
+// explainMissingEntries adds what changes once the key's group has the registry entries by which latest is explained.
+func (e *Explanation) explainMissingEntries(latest *Explanation, status *meshclient.Status) {
+	e.addFinding("Group %d owns this key, and lacks registry changes that affect this epoch. It decides without them until they arrive.", *e.Group)
+	if len(status.AwaitedGroups) > 0 {
+		e.addFinding("The pending changes wait for %s.", status.DescribeAwaitedGroups())
+	}
+	if latest.ExpectedReason != e.ExpectedReason {
+		e.addFinding("With them, the mesh would %s this certificate (%s). %s", latest.ExpectedVerdict, latest.ExpectedReason, latest.Findings[0])
+		e.Steps = nil
+		e.addStep("Do not submit this certificate, and do not reissue its release, before the group has those changes. Then explain it again.")
+	}
+	e.addStep(fmt.Sprintf("Check the network between group %d and group 0.", *e.Group), "status")
 }
 
 func (e *Explanation) explainUnknownEpoch(view *reports.KeyView) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/registry/registrytest"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
@@ -52,6 +53,18 @@ func TestExplanationOfRareStates(t *testing.T) {
 		"pending revocation": {func(s *scenario) {
 			s.log.Apply(&registry.Update{RevokedSigners: []string{s.committee.GetMemberID(0)}})
 		}, certificate.ReasonBelowThreshold, `"status":"evidence_pending","cause":"The authority has revoked it."`},
+		"owners without the seal": {func(s *scenario) {
+			sealed := registrytest.NewLog(t, 1)
+			sealed.Apply(s.committee.BuildUpdate())
+			sealed.Apply(&registry.Update{Seals: wholeEpoch})
+			latest := *s.view
+			latest.Log.State, latest.Epoch, s.view.Latest = sealed.State, sealed.FindEpoch("eur", 1), &latest
+		}, certificate.ReasonQuorumMet, "With them, the mesh would refuse this certificate (sealed)"},
+		"forged and valid signatures of an accused member": {func(s *scenario) {
+			s.signed = s.committee.SignRelease(1, "release", 0, 8)
+			s.signed.Signatures = append(s.committee.SignRelease(1, "other", 7, 8).Signatures, s.signed.Signatures...)
+			s.view.Epoch.Accused = bitset.Only(s.view.Epoch.FindMember(&s.signed.Signatures[0].PublicKey))
+		}, certificate.ReasonQuorumMet, `"status":"duplicate","cause":"The certificate has another signature of this key."}]`},
 		"default mesh name": {func(s *scenario) {
 			s.committee.Mesh = defaultMesh
 			s.signed = s.committee.SignRelease(1, "release", 0, demo.Threshold)

@@ -26,38 +26,30 @@ func (v *evaluation) isAuthentic(mesh string, signed *certificate.Signature) boo
 	return signature.Verify((*[32]byte)(&signed.PublicKey), certificate.AppendSignedBytes(nil, mesh, v.signed.Key, v.signed.HeadDigest), &signed.Signature)
 }
 
-// checkSignatures sets facts.Valid and chosen.
+// checkSignatures sets signatures and facts.Valid.
 func (v *evaluation) checkSignatures() {
-	v.chosen = map[int]int{}
 	for position := range v.signed.Signatures {
 		signed := &v.signed.Signatures[position]
-		index := v.view.Epoch.FindMember(&signed.PublicKey)
-		if index < 0 || v.facts.Valid.Has(index) {
-			continue
-		}
-		if v.isAuthentic(v.view.Mesh, signed) {
-			v.facts.Valid |= bitset.Only(index)
-			v.chosen[index] = position
-		} else if _, isChosen := v.chosen[index]; !isChosen {
-			v.chosen[index] = position
-		}
+		v.signatures.MemberIndexes[position] = int8(v.view.Epoch.FindMember(&signed.PublicKey))
+		v.signatures.AddSignature(position, v.signatures.NeedsCheck(position, v.view.Epoch.Accused) && v.isAuthentic(v.view.Mesh, signed))
 	}
+	v.facts.Valid = v.signatures.Valid
 }
 
 func (v *evaluation) describeSigner(position int) Signer {
 	signed := &v.signed.Signatures[position]
-	signer := Signer{PublicKey: signed.PublicKey.String()}
+	result := v.facts.DescribeSignature(&v.signatures, position, &signed.PublicKey, v.decision)
+	signer := Signer{PublicKey: signed.PublicKey.String(), Status: result.Status.String()}
 	signer.ID, _ = v.view.Log.State.Signers.FindSignerID(signed.PublicKey)
-	switch index := v.view.Epoch.FindMember(&signed.PublicKey); {
-	case index < 0 && signer.ID == "":
-		signer.Status, signer.Cause = certificate.SignerStatusNotMember.String(), "This key is not registered."
-	case index < 0:
-		signer.Status, signer.Cause = certificate.SignerStatusNotMember.String(), "It is registered, but no member of this epoch."
-	case v.chosen[index] != position:
-		signer.Status, signer.Cause = certificate.SignerStatusDuplicate.String(), "The certificate has another signature of this key."
+	switch {
+	case result.Status == certificate.SignerStatusNotMember && signer.ID == "":
+		signer.Cause = "This key is not registered."
+	case result.Status == certificate.SignerStatusNotMember:
+		signer.Cause = "It is registered, but no member of this epoch."
+	case result.Status == certificate.SignerStatusDuplicate:
+		signer.Cause = "The certificate has another signature of this key."
 	default:
-		result := v.facts.DescribeMember(index, v.decision)
-		signer.Status, signer.Cause = result.Status.String(), v.describeExclusion(index, &result, signed)
+		signer.Cause = v.describeExclusion(int(v.signatures.MemberIndexes[position]), &result, signed)
 	}
 	return signer
 }

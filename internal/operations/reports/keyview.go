@@ -1,6 +1,7 @@
 package reports
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,9 @@ type KeyView struct {
 	// Record is nil without Epoch, or if the key's owners have no majority. RecordError is set if they seemed to have one.
 	Record      *qcmeshv1.GetRecordResponse
 	RecordError error
+	// Latest is nil unless the key's owners lack registry entries about the epoch. Log and Epoch are
+	// then the owners', because those decide, and Latest is the view with the missing entries.
+	Latest *KeyView
 }
 
 // FetchKeyView sends the mesh no signature, and writes nothing there or in the admin directory.
@@ -63,5 +67,31 @@ func (a *Reporter) FetchKeyView(ctx context.Context, key certificate.Key) (*KeyV
 	if meshclient.IsPermanent(view.RecordError) {
 		return nil, fmt.Errorf("read %s: %w", key, view.RecordError)
 	}
-	return view, ctx.Err()
+	if view.RecordError != nil {
+		return view, ctx.Err()
+	}
+	return a.selectOwnersView(ctx, view, key, meshclient.ListReady(owners))
+}
+
+// selectOwnersView returns the view by the shortest registry log that a majority of ready does not exceed.
+// That is latest, unless this log lacks an entry about its epoch. The seal of a compacted epoch is stored, so every majority has it.
+func (a *Reporter) selectOwnersView(ctx context.Context, latest *KeyView, key certificate.Key, ready []meshclient.StatusReply) (*KeyView, error) {
+	slices.SortStableFunc(ready, func(first, second meshclient.StatusReply) int {
+		return cmp.Compare(first.Response.Checkpoint.GetSize(), second.Response.Checkpoint.GetSize())
+	})
+	source := ready[min(a.Layout.Majority(), len(ready))-1]
+	if latest.Epoch.ID == registry.CompactedEpochID || source.Response.Checkpoint.GetSize() >= latest.Epoch.Version {
+		return latest, nil
+	}
+	view := *latest
+	view.Log.State = registry.NewState(a.Mesh.Genesis)
+	if err := a.WithLogSource(source.Node).SyncRegistry(ctx, view.Log.State); err != nil {
+		return nil, fmt.Errorf("read the registry log of %s, which owns %s: %w", source.Node, key, err)
+	}
+	// The owner may have caught up since its status. It fetches an unknown epoch for each request.
+	if view.Epoch = view.Log.State.FindEpoch(key.Committee, key.Epoch); view.Epoch == nil || view.Log.State.Size() >= latest.Epoch.Version {
+		return latest, nil
+	}
+	view.Latest = latest
+	return &view, nil
 }

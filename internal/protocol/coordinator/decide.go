@@ -36,7 +36,7 @@ func (c *Coordinator) decide(o *operation) {
 		return
 	}
 	// The two waits overlap, because their sum can exceed RequestTimeout.
-	if decision.Verdict == certificate.VerdictRefuse && c.marks.isAwaitingMarkComparison(o) || c.isAwaitingEvidence(o, facts.GetPending()&o.present) {
+	if decision.Verdict == certificate.VerdictRefuse && c.marks.isAwaitingMarkComparison(o) || c.isAwaitingEvidence(o, facts.GetPending()&o.signatures.Present) {
 		return
 	}
 	if merged := o.statements.Members; decision.Counted&^merged != 0 {
@@ -81,7 +81,7 @@ func (c *Coordinator) isAwaitingEvidence(o *operation, pending bitset.Set) bool 
 		}
 	}
 	for position := range o.Certificate.Signatures {
-		if signer := &o.Certificate.Signatures[position].PublicKey; o.members[position] < 0 && c.log.Proofs.FindPendingProof(*signer) != nil && c.isAwaitingProof(o, *signer) {
+		if signer := &o.Certificate.Signatures[position].PublicKey; o.signatures.MemberIndexes[position] < 0 && c.log.Proofs.FindPendingProof(*signer) != nil && c.isAwaitingProof(o, *signer) {
 			return true
 		}
 	}

@@ -91,7 +91,7 @@ func (c *Coordinator) prefetchFollowing(operations []*operation) {
 	c.host.Store.Prefetch(operations[1].key)
 	next := operations[0]
 	prefetch.Slice(next.vote.Signers[:cap(next.vote.Signers)])
-	for index := range next.present.All() {
+	for index := range next.signatures.Present.All() {
 		prefetch.String(next.epoch.Members[index].ID)
 	}
 }

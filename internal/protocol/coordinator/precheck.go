@@ -27,7 +27,7 @@ func (c *Coordinator) mayStoreUnverified(o *operation, stored *record.Stored) bo
 		return false
 	}
 	facts := c.getFacts(o)
-	return facts.GetPending()&o.present == 0 && verdict.Evaluate(&facts).Verdict == certificate.VerdictAccept
+	return facts.GetPending()&o.signatures.Present == 0 && verdict.Evaluate(&facts).Verdict == certificate.VerdictAccept
 }
 
 // isVerifiedBy reports whether stored is a verified record with the same bytes as every signature

@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"slices"
-
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/verdict"
 )
@@ -37,16 +35,7 @@ func (b *resultBuilder) fillSigners(o *operation, facts *verdict.Facts, decision
 	result := &b.result
 	result.Signers = result.Signers[:0]
 	for index := range o.Certificate.Signatures {
-		var signer certificate.SignerResult
-		if memberIndex := int(o.members[index]); memberIndex < 0 {
-			signer.PublicKey, signer.Status = o.Certificate.Signatures[index].PublicKey, certificate.SignerStatusNotMember
-		} else {
-			signer = facts.DescribeMember(memberIndex, decision)
-			if int(o.chosen[memberIndex]) != index {
-				signer.Status, signer.SharedAncestor = certificate.SignerStatusDuplicate, ""
-			}
-		}
-		result.Signers = append(result.Signers, signer)
+		result.Signers = append(result.Signers, facts.DescribeSignature(&o.signatures, index, &o.Certificate.Signatures[index].PublicKey, decision))
 	}
 	return &result.Signers
 }
@@ -55,9 +44,7 @@ func (b *resultBuilder) fillSigners(o *operation, facts *verdict.Facts, decision
 func (o *operation) reportHistory(result *certificate.Result, majority int) {
 	result.PossiblyAcceptedDigests = o.listMarks(majority)
 	result.HistoryIncomplete = o.epoch.MayLackHistory(o.Certificate.Round)
-	if result.Reason == certificate.ReasonBelowThreshold && slices.Contains(result.PossiblyAcceptedDigests, o.Certificate.HeadDigest) {
-		result.Reason = certificate.ReasonQuorumLost
-	}
+	result.Reason = verdict.RefineReason(result.Reason, o.Certificate.HeadDigest, result.PossiblyAcceptedDigests)
 }
 
 // buildSuspensionHold answers a request for an epoch that retention has suspended.

@@ -9,7 +9,7 @@ import (
 // signers without evidence, and those of keys that this node does not know.
 func (c *Coordinator) findOutsiders(o *operation) (registered, unknown clientwire.Positions) {
 	for position := range o.Certificate.Signatures {
-		if o.members[position] >= 0 {
+		if o.signatures.MemberIndexes[position] >= 0 {
 			continue
 		}
 		signer := o.Certificate.Signatures[position].PublicKey
@@ -27,7 +27,7 @@ func (o *operation) listUnrecorded() []certificate.Certificate {
 	positions := o.validOutsiders
 	if o.epoch.IsSealed(o.Certificate.Round) {
 		for member := range o.statements.Members.All() {
-			positions |= 1 << o.chosen[member]
+			positions |= 1 << o.signatures.Chosen[member]
 		}
 	}
 	return o.selectSignatures(positions)

@@ -146,7 +146,7 @@ func (c *Coordinator) castVote(o *operation, stored *record.Stored) {
 	if unlogged := (facts.Conflicting | facts.Unlogged) & facts.Valid &^ o.epoch.Accused; unlogged != 0 {
 		o.VoteResponder.SendProofs(c.listProofs(o, unlogged))
 	}
-	o.pending = facts.GetPending() & o.present
+	o.pending = facts.GetPending() & o.signatures.Present
 	if c.isAwaitingEvidence(o, o.pending) {
 		o.stage = stageEvidence
 		c.checker.clearInFlight(o)
@@ -222,9 +222,7 @@ func (c *Coordinator) buildVote(o *operation, facts *verdict.Facts, decision ver
 	}
 	// The collector derives ReasonQuorumLost from the marks of all deciding votes. The
 	// owner derives it too, because its metrics count votes by reason.
-	if decision.Reason == certificate.ReasonBelowThreshold && slices.Contains(marks, o.Certificate.HeadDigest) {
-		o.vote.Reason = certificate.ReasonQuorumLost
-	}
+	o.vote.Reason = verdict.RefineReason(decision.Reason, o.Certificate.HeadDigest, marks)
 	for position := range *signers {
 		switch (*signers)[position].Status {
 		case certificate.SignerStatusCounted:

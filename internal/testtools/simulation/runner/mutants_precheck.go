@@ -20,6 +20,9 @@ func init() {
 		mutant{"precheck: a skipped check of a refused certificate", []edit{
 			{"protocol/coordinator/vote.go", "!o.isVerifiedBy(stored) {", "!o.isVerifiedBy(stored) && !stored.IsEmpty() {"},
 		}},
+		mutant{"precheck: a second check that keeps the skipped signatures", []edit{
+			{"protocol/coordinator/check.go", "o.signatures.Present, o.signatures.Valid = 0, 0", ""},
+		}},
 		mutant{"precheck: unchecked statements in a verified record", []edit{
 			{"protocol/coordinator/vote.go", "!o.isVerifiedBy(stored) {", "false {"},
 		}},

@@ -18,7 +18,7 @@ func init() {
 			{"protocol/statements/sequence.go", "i.uncompared.ReplaceOrInsert(e)", ""},
 		}},
 		mutant{"statements: an answer that does not wait for an outsider's evidence", []edit{
-			{"protocol/coordinator/decide.go", "o.members[position] < 0 &&", "false &&"},
+			{"protocol/coordinator/decide.go", "o.signatures.MemberIndexes[position] < 0 &&", "false &&"},
 		}},
 		mutant{"statements: a merge reply without the proofs from the list", []edit{
 			{"protocol/replica/merge.go", "r.addUnrecordedProofs(m, reply)", ""},
