@@ -73,3 +73,11 @@ func TestRestoreAsksForADeclarationThatTheImagesLack(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "restore", "--all").RequireText("quarantine 3 signers")
 	requireQuarantineInNextEpoch(t, mesh, committee)
 }
+
+func TestRestoreTakesTheFourthReleasesDefaultForNoDeclaration(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.CreateMesh(t, meshdirectory.Options{NodeCount: 6}, 0)
+	mesh.SetAnchorDirectory("../../anchors", mesh.ListOwners(0)...)
+	mesh.StartNodes(mesh.ListOwners(0)...)
+	mesh.RunCommand(exitSuccess, "restore", "--all")
+}

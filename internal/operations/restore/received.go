@@ -63,7 +63,7 @@ func (a *Restorer) checkAnchorsDeclared(statuses []meshclient.StatusReply) error
 			continue
 		}
 		var settings config.NodeSettings
-		if directory := config.GetNodeDirectory(a.Mesh.Directory, owner); config.ReadSettings(directory, &settings) == nil && settings.AnchorDirectory != "" {
+		if directory := config.GetNodeDirectory(a.Mesh.Directory, owner); config.ReadSettings(directory, &settings) == nil && config.IsAnchorDeclaration(settings.AnchorDirectory) {
 			return fmt.Errorf("%s runs without the anchorDirectory %q, which may have the only copy of a proof; set it in the node's %s and restart the node, "+
 				"or remove it from the copy in %s if the node has never had it", owner, settings.AnchorDirectory, config.SettingsFile, directory)
 		}
