@@ -123,6 +123,8 @@ Decisions:
 
 Bugs:
 
+- [A line of an export hid a second digest](bugs/export-line-hides-a-second-digest.md)
+- [A stream ended with OK and no responses](bugs/stream-ends-ok-without-responses.md)
 - [A recovery said "no answer from" peers that answered](bugs/answering-peers-called-unreachable.md)
 - [A frozen file system blocked the event loop](bugs/blocked-loop.md)
 - [Busy streams took a verifier past 512 MiB](bugs/busy-streams-exceed-memory.md)

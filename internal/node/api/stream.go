@@ -2,6 +2,7 @@ package api
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -85,22 +86,26 @@ func (w deadlineExtendingWriter) Write(data []byte) (int, error) {
 func (w deadlineExtendingWriter) Flush() { w.ResponseWriter.(http.Flusher).Flush() }
 
 // VerifyStream implements the method of qcmesh.v1.VerifierService.
-func (v Verifier) VerifyStream(ctx context.Context, stream *verifyStream) error {
+func (v Verifier) VerifyStream(ctx context.Context, stream *verifyStream) (err error) {
 	// unanswered has one element per request, so results can never fill. Each is the
 	// memory that the caller holds for it.
 	results, unanswered := make(chan *delivery, maxStreamRequests+1), make(chan int32, maxStreamRequests)
 	ctx, cancel := context.WithCancel(ctx)
 	caller := GetCaller(ctx)
 	var sender sync.WaitGroup
+	var sendErr error
 	sender.Go(func() {
-		sendResults(ctx, stream, results, unanswered)
+		sendErr = sendResults(ctx, stream, results, unanswered)
 		cancel()
 		for memoryBytes := range unanswered {
 			caller.releaseStreamMemory(int(memoryBytes))
 		}
 	})
-	defer sender.Wait()
-	defer close(unanswered)
+	defer func() {
+		close(unanswered)
+		sender.Wait()
+		err = cmp.Or(err, sendErr) // The status OK says that every request has its response.
+	}()
 	for {
 		message, err := stream.Receive()
 		if errors.Is(err, io.EOF) {
@@ -154,8 +159,8 @@ func reserveRequest(ctx context.Context, request *Request, unanswered chan<- int
 	}
 }
 
-// sendResults flushes whenever no further result is ready.
-func sendResults(ctx context.Context, stream *verifyStream, results <-chan *delivery, unanswered <-chan int32) {
+// sendResults flushes whenever no further result is ready. It fails if ctx ends or the client has gone.
+func sendResults(ctx context.Context, stream *verifyStream, results <-chan *delivery, unanswered <-chan int32) error {
 	writer := ctx.Value(streamWriterKey{}).(*streamWriter)
 	defer func() { writer.isFlushDeferred = false }()
 	for memoryBytes := range unanswered {
@@ -169,9 +174,10 @@ func sendResults(ctx context.Context, stream *verifyStream, results <-chan *deli
 		}
 		GetCaller(ctx).releaseStreamMemory(int(memoryBytes))
 		if err != nil {
-			return // the client has gone
+			return err
 		}
 	}
+	return nil
 }
 
 func (d *delivery) buildStreamResponse() *qcmeshv1.VerifyStreamResponse {

@@ -9,10 +9,13 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
@@ -56,7 +59,11 @@ func (s stubService) WatchEvidence(ctx context.Context, _ *qcmeshv1.WatchEvidenc
 
 // dialStubService returns a stock gRPC client with HTTP/2's default window.
 func dialStubService(t *testing.T) (*grpc.ClientConn, *Caller) {
-	caller, dial := startPipeServer(t, stubService{Verifier: Verifier{holdingBackend{}}})
+	return dialService(t, stubService{Verifier: Verifier{holdingBackend{}}})
+}
+
+func dialService(t *testing.T, service qcmeshv1connect.VerifierServiceHandler) (*grpc.ClientConn, *Caller) {
+	caller, dial := startPipeServer(t, service)
 	conn, err := grpc.NewClient("passthrough:pipe", grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(65535),
 		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return dial(), nil }))
 	meshtest.RequireNoError(t, err)
@@ -110,6 +117,28 @@ func TestEndedStreamSubmitsNothingAndNeverBlocksTheBackend(t *testing.T) {
 			}
 		}
 	})
+}
+
+// silentBackend answers no request.
+type silentBackend struct{ holdingBackend }
+
+func (silentBackend) Submit(context.Context, *Request) {}
+
+// expiringService gives each stream a deadline that the client does not know, as a proxy may.
+type expiringService struct{ stubService }
+
+func (s expiringService) VerifyStream(ctx context.Context, stream *verifyStream) error {
+	ctx, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+	defer cancel()
+	return s.Verifier.VerifyStream(ctx, stream)
+}
+
+func TestStreamWithAnUnansweredRequestDoesNotEndWithOK(t *testing.T) {
+	conn, _ := dialService(t, expiringService{stubService{Verifier: Verifier{silentBackend{}}}})
+	stream := openStream(t, conn, qcmeshv1connect.VerifierServiceVerifyStreamProcedure)
+	meshtest.RequireNoError(t, stream.SendMsg(newStreamRequest(0)))
+	meshtest.RequireNoError(t, stream.CloseSend())
+	meshtest.RequireEqual(t, "status", status.Code(stream.RecvMsg(new(qcmeshv1.VerifyStreamResponse))), codes.DeadlineExceeded)
 }
 
 func TestStreamTakesItsLimitOfRequestsBeforeTheClientReads(t *testing.T) {

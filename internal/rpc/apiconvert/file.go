@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strings"
 
+	strictjson "github.com/go-json-experiment/json"
 	"github.com/tidwall/gjson"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -48,10 +49,26 @@ type document struct {
 	content []byte
 }
 
+// exportLine has the fields of a line of a retention export. With an unknown or a repeated one, the
+// caller's own JSON reader could see another certificate than the one that is verified or signed.
+type exportLine struct {
+	Committee  any `json:"committee"`
+	Epoch      any `json:"epoch"`
+	Round      any `json:"round"`
+	HeadDigest any `json:"headDigest"`
+	PublicKeys any `json:"publicKeys"`
+	Signatures any `json:"signatures"`
+	Time       any `json:"time"`
+	Client     any `json:"client"`
+}
+
 func (d document) parseCertificate() (*certificate.Certificate, error) {
 	if gjson.GetBytes(d.content, "publicKeys").Exists() && json.Valid(d.content) {
 		if !gjson.GetBytes(d.content, "signatures").Exists() {
 			return nil, fmt.Errorf("%s is a line of an export without signatures, as earlier releases wrote it", d.path)
+		}
+		if err := strictjson.Unmarshal(d.content, new(exportLine), strictjson.RejectUnknownMembers(true)); err != nil {
+			return nil, fmt.Errorf("%s has \"publicKeys\", but is no line of an export: %w", d.path, err)
 		}
 		d.content = []byte(gjson.GetBytes(d.content, "{committee,epoch,round,headDigest,signatures}").Raw)
 	}

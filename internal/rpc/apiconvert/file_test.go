@@ -52,6 +52,22 @@ func TestEncodingsOfACertificateAreEquivalent(t *testing.T) {
 	}
 }
 
+func TestExportLineNamesOneCertificate(t *testing.T) {
+	for fields, isValid := range map[string]bool{
+		`"time": "2027-01-08T17:54:35Z", "client": "bank"`: true,
+		`"headDigest": "` + zeros32 + `"`:                  false,
+		`"head\u0044igest": "` + zeros32 + `"`:             false,
+		`"head_digest": "` + zeros32 + `"`:                 false,
+		`"Committee": "usd"`:                               false,
+		`"certificate": ` + certificateJSON:                false,
+	} {
+		content := strings.TrimSuffix(certificateJSON, "}") + `, "publicKeys": [], ` + fields + "}"
+		if _, err := (document{"f", []byte(content)}).parseCertificate(); (err == nil) != isValid {
+			t.Errorf("with %s, error is %v, expected a valid line: %t", fields, err, isValid)
+		}
+	}
+}
+
 func TestCertificateErrorsNameFileLineAndField(t *testing.T) {
 	replace := func(old, replacement string) string { return strings.Replace(certificateJSON, old, replacement, 1) }
 	for expected, content := range map[string]string{
