@@ -295,6 +295,7 @@ Decisions:
 
 Bugs:
 
+- [A growth signed an irreversible step on old statuses](bugs/growth-on-old-statuses.md)
 - [An outdated admin/ wrote revoked-nodes.json without known revocations](bugs/client-file-loses-revocations.md)
 - [A typed group size made a minority a majority](bugs/client-group-size.md)
 - [Clients counted a vote that a divergent address book revokes](bugs/client-misses-revocation-of-divergent-book.md)

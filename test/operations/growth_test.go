@@ -173,3 +173,26 @@ func TestGrowthRenewsTheLocalClientIdentities(t *testing.T) {
 		require.Equal(t, "certified layout of "+directory, layout, topology.GrownLayout)
 	}
 }
+
+// The first run was killed after it had signed step 2, and an owner stops before the second.
+func TestRerunOfAGrowthPublishesNoStepWhileAnOwnerIsDown(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartGrowableMesh(t, 1, 1)
+	mesh.BeginGrowth()
+	mesh.RunCommand(exitSuccess, "topology", "activate")
+	mesh.RequireTimeoutText(addedOwner.String(), "ca", "retire", "--timeout", "1s")
+	require.NoError(t, mesh.Start(addedOwner))
+	files, err := meshdirectory.LoadMesh(mesh.Directory)
+	require.NoError(t, err)
+	session := mesh.OpenAdmin()
+	require.NoError(t, session.WaitForNodes(meshtest.NewContext(t), []topology.NodeID{addedOwner}, func(*qcmeshv1.GetStatusResponse) error { return nil }))
+	listedVersion := files.AddressBook.Version
+	mesh.KillNodes(4)
+	require.NoError(t, files.AdvanceGrowth())
+
+	mesh.RequireTimeoutText("the growth has stopped at step 1 of 9", "topology", "grow", "--timeout", "2s")
+	status := session.FetchStatuses(meshtest.NewContext(t), []topology.NodeID{0})[0]
+	require.Equal(t, "the address book version of node-0", status.Response.GetAddressBookVersion(), listedVersion)
+	require.NoError(t, mesh.Start(4))
+	mesh.RunCommand(exitSuccess, "topology", "grow").RequireText("Every group has 6 owners")
+}

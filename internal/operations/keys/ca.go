@@ -92,17 +92,18 @@ func (a *Manager) RetireCAs(ctx context.Context, skipNodes bool, confirm members
 	return a.Mesh.ChangeCA(a.Mesh.CA.Retire)
 }
 
-// waitForAnswers returns once every node has completed a handshake and a call.
+// waitForAnswers returns once every node has completed a handshake, and answers in one poll.
 func (a *Manager) waitForAnswers(ctx context.Context) error {
 	if err := a.UseNewestAddresses(ctx); err != nil {
 		return err
 	}
-	return a.WaitForNodes(ctx, a.ListNodes(), func(status *qcmeshv1.GetStatusResponse) error {
+	_, err := a.WaitForFreshStatuses(ctx, a.ListNodesWithUncounted(), func(status *qcmeshv1.GetStatusResponse) error {
 		if status.AddressBookVersion > a.Addresses.Version {
 			return fmt.Errorf("its address book has version %d, expected at most %d; run the command again", status.AddressBookVersion, a.Addresses.Version)
 		}
 		return nil
 	})
+	return err
 }
 
 // RequestCertificates is RenewIdentities for an external CA.

@@ -22,7 +22,7 @@ type Growth struct {
 }
 
 // GrowGroups extends every group from five owners to six. The address book has the step that it has reached, so a
-// later call continues an interrupted one. It signs each step only once every node has completed the previous one.
+// later call continues an interrupted one. It signs each step only while every node is ready with the previous one.
 func (a *Manager) GrowGroups(ctx context.Context, hosts []meshdirectory.Host) (*Growth, error) {
 	if replicas := a.Mesh.Genesis.Replicas; replicas != topology.GrowableReplicas {
 		return nil, fmt.Errorf("the mesh was created with groups of %d, and only groups of %d can grow", replicas, topology.GrowableReplicas)
@@ -37,7 +37,9 @@ func (a *Manager) GrowGroups(ctx context.Context, hosts []meshdirectory.Host) (*
 	if book.Growth == topology.GrowthNone {
 		err = a.Mesh.BeginGrowth(hosts)
 	} else if book.Growth.IsUnfinished() {
-		err = a.Mesh.CheckGrowthHosts(hosts)
+		if err = a.Mesh.CheckGrowthHosts(hosts); err == nil {
+			statuses, err = a.waitBeforeUnpublishedStep(ctx, statuses)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -51,19 +53,11 @@ func (a *Manager) GrowGroups(ctx context.Context, hosts []meshdirectory.Host) (*
 		if needsCertificates {
 			return nil, errors.New("the added owners have no certificates yet; install those, start the nodes, and run this command again to continue")
 		}
-		if err := a.waitForGrowthStep(ctx); err != nil {
-			return nil, fmt.Errorf("the growth has stopped at step %d of %d, which is safe; run this command again to continue: %w", book.Growth, topology.GrowthComplete, err)
+		if statuses, err = a.completeGrowthStep(ctx); err != nil {
+			return nil, err
 		}
 		if book.Growth == topology.GrowthComplete {
 			return a.describeGrowth(), nil
-		}
-		if book.Growth >= topology.GrowthCounted {
-			if err := a.certifyGrowth(); err != nil {
-				return nil, err
-			}
-		}
-		if statuses, err = a.fetchStatusesForGrowth(ctx); err != nil {
-			return nil, err
 		}
 		if err := a.Mesh.AdvanceGrowth(); err != nil {
 			return nil, err
@@ -71,10 +65,32 @@ func (a *Manager) GrowGroups(ctx context.Context, hosts []meshdirectory.Host) (*
 	}
 }
 
-// fetchStatusesForGrowth also asks the added owners, which count in the quorum of the next step.
-func (a *Manager) fetchStatusesForGrowth(ctx context.Context) ([]meshclient.StatusReply, error) {
-	return a.WaitForQuorum(ctx, func(ctx context.Context) ([]meshclient.StatusReply, error) {
-		return a.FetchStatuses(ctx, topology.GrownLayout.ListOwners(topology.RegistryGroup)), nil
+// completeGrowthStep ends with a poll in which every node is ready with the current step, and returns its statuses.
+// They include the added owners, which count in the quorum of the next step.
+func (a *Manager) completeGrowthStep(ctx context.Context) ([]meshclient.StatusReply, error) {
+	if step := a.Mesh.AddressBook.Growth; step >= topology.GrowthCounted && step < topology.GrowthComplete {
+		if _, err := a.waitForGrowthStep(ctx, step, a.checkGrowthStep); err != nil {
+			return nil, err
+		}
+		if err := a.certifyGrowth(); err != nil {
+			return nil, err
+		}
+	}
+	return a.waitForGrowthStep(ctx, a.Mesh.AddressBook.Growth, a.checkGrowthStep)
+}
+
+// waitBeforeUnpublishedStep repeats the wait of a command that was killed after it had signed a step, and before any node had it.
+func (a *Manager) waitBeforeUnpublishedStep(ctx context.Context, statuses []meshclient.StatusReply) ([]meshclient.StatusReply, error) {
+	book := &a.Mesh.AddressBook
+	hasBook := func(status *qcmeshv1.GetStatusResponse) bool { return status.AddressBookVersion >= book.Version }
+	if book.Growth == topology.GrowthListed || meshclient.HasAny(statuses, hasBook) {
+		return statuses, nil
+	}
+	return a.waitForGrowthStep(ctx, book.Growth-1, func(status *qcmeshv1.GetStatusResponse) error {
+		if hasBook(status) || book.Growth == topology.GrowthCounted && isAddedOwner(status) {
+			return nil
+		}
+		return meshclient.CheckReady(status)
 	})
 }
 
@@ -86,7 +102,7 @@ func (a *Manager) describeGrowthStep() string {
 		for _, node := range a.describeNodes(added) {
 			text += fmt.Sprintf("\n  %s\t%s\t%s", node.ID, node.API, node.Site)
 		}
-		for _, warning := range slices.Concat(a.ListSigningWarnings(added), a.listAnchorWarnings(added[0])) {
+		for _, warning := range slices.Concat(a.Mesh.ListPlacementWarnings(), a.ListSigningWarnings(added), a.listAnchorWarnings(added[0])) {
 			text += "\nwarning: " + warning
 		}
 		return text
@@ -99,20 +115,29 @@ func (a *Manager) describeGrowthStep() string {
 	}
 }
 
-// waitForGrowthStep waits until every owner is ready with the admin directory's book. An added owner that counts in no quorum need only run.
-func (a *Manager) waitForGrowthStep(ctx context.Context) error {
-	book := &a.Mesh.AddressBook
-	if book.Growth == topology.GrowthListed {
-		if err := a.WaitForNodes(ctx, a.Mesh.ListAddedOwners(), func(*qcmeshv1.GetStatusResponse) error { return nil }); err != nil {
-			return fmt.Errorf("every added owner must run: %w", err)
-		}
+func (a *Manager) waitForGrowthStep(ctx context.Context, step topology.GrowthStep, check func(*qcmeshv1.GetStatusResponse) error) ([]meshclient.StatusReply, error) {
+	statuses, err := a.WaitForFreshStatuses(ctx, a.ListNodesWithUncounted(), check)
+	if err != nil {
+		return nil, fmt.Errorf("the growth has stopped at step %d of %d, which is safe; run this command again to continue: %w", step, topology.GrowthComplete, err)
 	}
-	return a.WaitForNodes(ctx, a.ListNodes(), func(status *qcmeshv1.GetStatusResponse) error {
-		if status.AddressBookVersion != book.Version {
-			return fmt.Errorf("it has address book version %d, expected %d", status.AddressBookVersion, book.Version)
-		}
-		return meshclient.CheckReady(status)
-	})
+	return statuses, nil
+}
+
+// checkGrowthStep fails unless the node is ready with the admin directory's book. An added owner that counts in no quorum need only run.
+func (a *Manager) checkGrowthStep(status *qcmeshv1.GetStatusResponse) error {
+	book := &a.Mesh.AddressBook
+	if book.Growth == topology.GrowthListed && isAddedOwner(status) {
+		return nil
+	}
+	if status.AddressBookVersion != book.Version {
+		return fmt.Errorf("it has address book version %d, expected %d", status.AddressBookVersion, book.Version)
+	}
+	return meshclient.CheckReady(status)
+}
+
+func isAddedOwner(status *qcmeshv1.GetStatusResponse) bool {
+	id, err := topology.ParseNodeID(status.NodeId)
+	return err == nil && id.IsAdded()
 }
 
 // certifyGrowth must follow the step at which every node counts six owners, because a renewed certificate is in no receipt of five.

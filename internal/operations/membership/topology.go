@@ -345,7 +345,7 @@ func (a *Manager) ActivateGroups(ctx context.Context) ([]topology.GroupID, error
 		return nil, err
 	}
 	added := slices.DeleteFunc(a.ListGroups(), func(group topology.GroupID) bool { return int(group) < state.GroupCount() })
-	if err := a.WaitForNodes(ctx, a.ListOwners(added...), meshclient.CheckReady); err != nil {
+	if _, err := a.WaitForFreshStatuses(ctx, a.ListOwners(added...), meshclient.CheckReady); err != nil {
 		return nil, fmt.Errorf("every added node must be ready: %w", err)
 	}
 	if err := a.Mesh.FinishPendingAddition(); err != nil {

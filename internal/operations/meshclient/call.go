@@ -120,21 +120,40 @@ func (o *Observer) WaitUntil(ctx context.Context, check func() error) error {
 	}
 }
 
-// WaitForNodes polls the status of nodes until check has passed for each.
+// WaitForNodes polls the status of nodes until check has passed once for each. That suits a condition that stays true,
+// such as a stored address book. An irreversible step that needs running nodes requires WaitForFreshStatuses.
 func (o *Observer) WaitForNodes(ctx context.Context, nodes []topology.NodeID, check func(*qcmeshv1.GetStatusResponse) error) error {
 	return o.WaitUntil(ctx, func() (failure error) {
-		var remaining []topology.NodeID
-		for _, result := range o.FetchStatuses(ctx, nodes) {
-			if result.Err == nil {
-				result.Err = check(result.Response)
-			}
-			if result.Err != nil {
-				remaining, failure = append(remaining, result.Node), fmt.Errorf("%s: %w", result.Node, result.Err)
-			}
-		}
-		nodes = remaining
+		nodes, failure = listFailingNodes(o.FetchStatuses(ctx, nodes), check)
 		return failure
 	})
+}
+
+// WaitForFreshStatuses waits until check passes for all of nodes in one poll, and returns the statuses of that poll.
+// While some nodes fail, it polls only those.
+func (o *Observer) WaitForFreshStatuses(ctx context.Context, nodes []topology.NodeID, check func(*qcmeshv1.GetStatusResponse) error) (statuses []StatusReply, err error) {
+	var failing []topology.NodeID
+	err = o.WaitUntil(ctx, func() (failure error) {
+		if failing, failure = listFailingNodes(o.FetchStatuses(ctx, failing), check); failure == nil {
+			statuses = o.FetchStatuses(ctx, nodes)
+			failing, failure = listFailingNodes(statuses, check)
+		}
+		return failure
+	})
+	return statuses, err
+}
+
+// listFailingNodes returns the nodes that have not answered or that fail check, and the error of the last one.
+func listFailingNodes(statuses []StatusReply, check func(*qcmeshv1.GetStatusResponse) error) (nodes []topology.NodeID, failure error) {
+	for _, status := range statuses {
+		if status.Err == nil {
+			status.Err = check(status.Response)
+		}
+		if status.Err != nil {
+			nodes, failure = append(nodes, status.Node), fmt.Errorf("%s: %w", status.Node, status.Err)
+		}
+	}
+	return nodes, failure
 }
 
 func CheckReady(status *qcmeshv1.GetStatusResponse) error {

@@ -108,6 +108,11 @@ func (o *Observer) ListNodes() []topology.NodeID {
 	return slices.DeleteFunc(o.Addresses.ListMembers(), func(id topology.NodeID) bool { return o.Addresses.Find(id).IsRetired() })
 }
 
+// ListNodesWithUncounted is ListNodes with the added owners that count in no quorum yet.
+func (o *Observer) ListNodesWithUncounted() []topology.NodeID {
+	return slices.DeleteFunc(o.Addresses.ListNodes(), func(id topology.NodeID) bool { return o.Addresses.Find(id).IsRetired() })
+}
+
 // ListOwners returns the owners of groups, by group and slot.
 func (o *Observer) ListOwners(groups ...topology.GroupID) []topology.NodeID {
 	return o.Layout.ListOwners(groups...)

@@ -13,7 +13,7 @@ func init() {
 			{"operations/meshclient/replies.go", "o.CountOwners(nodes, group) >= o.Layout.Majority()", "o.CountOwners(nodes, group) > 0"},
 		}},
 		mutant{"commands: a growth that waits for no step", []edit{
-			{"operations/membership/growth.go", "return a.WaitForNodes(ctx, a.ListNodes(), ", "return a.WaitForNodes(ctx, nil, "},
+			{"operations/membership/growth.go", "a.WaitForFreshStatuses(ctx, a.ListNodesWithUncounted(), check)", "a.FetchStatuses(ctx, a.ListNodesWithUncounted()), error(nil)"},
 		}},
 	)
 }
