@@ -233,6 +233,7 @@ Bugs:
 - [A read returned a stamp that only one owner had saved](bugs/read-stamp-saved-by-one-owner.md)
 - [Reads did not warn of lost proofs](bugs/reads-miss-lost-proofs.md)
 - [Reads did not copy older proofs to the journal](bugs/reads-skip-older-proofs.md)
+- [After a rolling reinstall, `acceptances` omitted pruned releases and exited 0](bugs/reinstalled-owners-hide-pruned-acceptances.md)
 - [A repair left two owners with different records](bugs/repair-loses-void-mark.md)
 - [Smaller faults in the reports for risk staff](bugs/reports-for-risk-staff.md)
 - [One restart made a minority's mark permanent](bugs/restart-keeps-minority-mark.md)

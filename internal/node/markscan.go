@@ -27,6 +27,8 @@ type markScan struct {
 	store *storage.Store
 	end   wire.Cursor
 	now   time.Time
+	// skippedUnixMilli follows the pruned marks that the store has never had.
+	skippedUnixMilli uint64
 	markSelector
 	// unverifiedSelector is nil unless the caller checks the unverified records. Otherwise authenticator does.
 	unverifiedSelector markSelector
@@ -56,7 +58,10 @@ func (s *server) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksReque
 		}
 		v.RunWhenDurable(func() { // Marks from before a seal may not be durable yet.
 			end := wire.Cursor{Boot: v.Recovery.GetStatus().Boot, Position: v.GetDurableEnd()}
-			done(&markScan{node: v.ID, store: s.loop.GetStore(), end: end, now: v.Replica.GetAgeReferenceTime(), markSelector: newSelector(v.Registry)}, nil)
+			done(&markScan{
+				node: v.ID, store: s.loop.GetStore(), end: end, now: v.Replica.GetAgeReferenceTime(),
+				skippedUnixMilli: v.Replica.GetSkippedUnixMilli(), markSelector: newSelector(v.Registry),
+			}, nil)
 		})
 	})
 	if err != nil {
@@ -72,7 +77,7 @@ func (s *server) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksReque
 		// It follows the reads, so it covers every mark that a prune has hidden from them.
 		var prunedTime uint64
 		prunedTime, err = scan.store.GetPrunedTime()
-		page.PrunedUnixTimeMs = int64(prunedTime)
+		page.PrunedUnixTimeMs = int64(max(prunedTime, scan.skippedUnixMilli))
 	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)

@@ -10,6 +10,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/lineage"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 )
 
 const genesisDomain = "qcmesh/registry-log/v1\n"
@@ -62,6 +63,14 @@ type State struct {
 	// compactedEpoch stands in for all compacted epochs. Its Version is that of the last compaction.
 	compactedEpoch Epoch
 	views          viewCache
+	// observePrune, unless nil, and watchedGroup are the arguments of WatchPrunes. No snapshot has them.
+	observePrune func()
+	watchedGroup topology.GroupID
+}
+
+// WatchPrunes makes each later entry call observe before it prunes rounds of an epoch with a stripe on group.
+func (s *State) WatchPrunes(group topology.GroupID, observe func()) {
+	s.watchedGroup, s.observePrune = group, observe
 }
 
 // NewState returns the state of an empty log.
