@@ -95,7 +95,8 @@ export class Mesh {
       this.setEndpoint(node, endpoints[index]);
       await this.network?.startProxy(node, basePort + 3 * this.nodes.length + index);
     }
-    if (!this.areAnchorsDeclared) this.#startResuming();
+    if (this.areAnchorsDeclared) this.#declareAnchors();
+    else this.#startResuming();
     this.startNodes(this.nodes);
     await this.waitUntilReady(this.nodes);
     this.gateway = startGateway(this, gatewayPort);
@@ -103,12 +104,16 @@ export class Mesh {
     await this.waitUntilReady([this.gateway]);
   }
 
+  // The path is relative, so that a copy of the mesh directory has anchors of its own.
+  #declareAnchors() {
+    for (const directory of [`${this.directory}/admin`, ...this.nodes.map((node) => node.directory)]) {
+      const config = JSON.parse(fs.readFileSync(`${directory}/config.json`));
+      fs.writeFileSync(`${directory}/config.json`, JSON.stringify({ ...config, anchorDirectory: '../../anchors/' }));
+    }
+  }
+
   // No fault rolls back an anchor, so the statement is always true. It must never override a known-stale disk.
   #startResuming() {
-    for (const { directory } of this.nodes) {
-      const config = JSON.parse(fs.readFileSync(`${directory}/config.json`));
-      fs.writeFileSync(`${directory}/config.json`, JSON.stringify({ ...config, anchorDirectory: undefined }));
-    }
     this.#resuming = (async () => {
       do {
         await sleep(RESUME_INTERVAL_MS);
