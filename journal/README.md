@@ -389,6 +389,7 @@ Decisions:
 Bugs:
 
 - [Revocations did not reach running clients, and a missing file made receipts valid](bugs/revocation-file-not-applied.md)
+- [An interrupted revocation made real receipts invalid](bugs/interrupted-revocation-dates-removal.md)
 - [Votes from both sides of a quarantine formed a receipt](bugs/receipt-across-a-quarantine.md)
 - [The documented receipt rules rejected receipts under a name-constrained CA](bugs/receipt-rules-constrained-names.md)
 - [A saved stream response was called invalid](bugs/stream-response-receipt.md)

@@ -136,3 +136,31 @@ func TestMissingRevocationFileMakesNoReceiptValid(t *testing.T) {
 		meshtest.RunCommand(t, exitSuccess, "receipt", "verify", path, "--ca", caPath, "--revoked-nodes", revokedPath)
 	}
 }
+
+// The first command was killed after it had written the files, and before it reached a node.
+func TestUnpublishedRevocationIsDatedByTheCommandThatPublishesIt(t *testing.T) {
+	t.Parallel()
+	for _, arguments := range [][]string{{"identity", "revoke", "node-2", "--force"}, {"topology", "activate"}, {"topology", "replace", "node-2"}} {
+		t.Run(arguments[1], func(t *testing.T) {
+			t.Parallel()
+			mesh := meshtest.StartMesh(t, 6)
+			files, err := meshdirectory.LoadMesh(mesh.Directory)
+			meshtest.RequireNoError(t, err)
+			files.Reports.ClockLag = -time.Hour // the time since that command
+			files.Reports.NodeClocks = map[topology.NodeID]credentials.NodeClock{2: {Lead: time.Second}}
+			meshtest.RequireNoError(t, files.RevokeNode(2))
+			runAndReadRemoval := func(arguments ...string) credentials.Removal {
+				mesh.RunCommand(exitSuccess, arguments...)
+				recorded, err := meshdirectory.ReadRecordedRevocations(mesh.Directory)
+				meshtest.RequireNoError(t, err)
+				removal, _ := recorded.FindRemoval(2, 0, time.Time{})
+				return removal
+			}
+			start := time.Now()
+			removal := runAndReadRemoval(arguments...)
+			meshtest.RequireEqual(t, "the removal follows the start of the second command", removal.Time.After(start), true)
+			meshtest.RequireEqual(t, "the clock lead", removal.ClockLead, time.Second)
+			meshtest.RequireEqual(t, "the removal after a further command", runAndReadRemoval("topology", "activate"), removal)
+		})
+	}
+}

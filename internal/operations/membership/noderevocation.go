@@ -47,6 +47,27 @@ func (a *Manager) RevokeNode(ctx context.Context, id topology.NodeID, confirm Co
 	return warnings, clientErr
 }
 
+// repeatUnpublishedRevocations dates each revocation anew that only the admin directory has: its key has cast real votes since.
+// A majority of the registry group would know of a confirmed one, and the node's own group of one that has taken effect.
+func (a *Manager) repeatUnpublishedRevocations(statuses []meshclient.StatusReply) {
+	answering, reported := meshclient.ListAnswering(statuses), a.JoinReportedGenerations(statuses)
+	if len(answering) == 0 || a.Mesh.IsReadOnly {
+		return
+	}
+	for _, id := range a.ListNodes() {
+		keys, withNode := a.Mesh.AddressBook.GetKeys(id), append(slices.Clip(answering), id)
+		if !keys.AwaitsReplacement || reported[id] >= keys.MinGeneration ||
+			!a.HasMajority(withNode, topology.RegistryGroup) || !a.HasMajority(withNode, a.GetGroup(id)) {
+			continue
+		}
+		// A failure must not keep the revocation from the nodes.
+		if err := a.Mesh.RepeatRevocation(id); err != nil {
+			a.ReportProgress("warning: the removal of %s may keep the time of an interrupted command, which makes its later receipts invalid: %v", id, err)
+		}
+		a.UseOwnAddressBook()
+	}
+}
+
 // WaitForAddressBook waits until nodes have this administrator's address book.
 func (a *Manager) WaitForAddressBook(ctx context.Context, nodes []topology.NodeID) error {
 	return a.WaitForNodes(ctx, nodes, func(status *qcmeshv1.GetStatusResponse) error {

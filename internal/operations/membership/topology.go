@@ -248,9 +248,14 @@ func (a *Manager) ListSigningWarnings(ids []topology.NodeID) []string {
 	return []string{"first have the CA sign the request.pem in each new directory, and run `qcmesh identity install`"}
 }
 
-// FetchStatusesForChange is ReconcileAddressBook with a majority of the registry group.
+// FetchStatusesForChange is ReconcileAddressBook with a majority of the registry group. The change will also
+// publish the revocations of interrupted commands, so those get the present time.
 func (a *Manager) FetchStatusesForChange(ctx context.Context) ([]meshclient.StatusReply, error) {
-	return a.WaitForQuorum(ctx, a.ReconcileAddressBook)
+	statuses, err := a.WaitForQuorum(ctx, a.ReconcileAddressBook)
+	if err == nil {
+		a.repeatUnpublishedRevocations(statuses)
+	}
+	return statuses, err
 }
 
 // ReconcileAddressBook adopts the mesh's newest address book, and returns the statuses of its nodes. It fails if

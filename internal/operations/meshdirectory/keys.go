@@ -1,6 +1,13 @@
 package meshdirectory
 
-import "github.com/wilhaven/qcmesh/internal/model/topology"
+import (
+	"cmp"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
+)
 
 // RevokeNode writes an address book that revokes every key of node id.
 func (m *Mesh) RevokeNode(id topology.NodeID) error {
@@ -8,6 +15,27 @@ func (m *Mesh) RevokeNode(id topology.NodeID) error {
 		c.revokeKeys(id, c.chooseKeyGeneration(id)).AwaitsReplacement = true
 		return nil
 	})
+}
+
+// RepeatRevocation is RevokeNode for a revocation in the address book that no node has received. The key has stayed in use,
+// so the earlier removal time is deleted. A checker also reads a time from the key generation, so that must be new too.
+func (m *Mesh) RepeatRevocation(id topology.NodeID) error {
+	name, generation := id.String(), m.AddressBook.GetKeys(id).MinGeneration
+	for _, directory := range m.listRevocationDirectories() {
+		file, _, _ := credentials.FindRevokedNodesFile(directory) // RevokeNode replaces a damaged file.
+		if _, isRecorded := file.RemovalTimes[name][generation]; !isRecorded {
+			continue
+		}
+		if leadMs, isMeasured := file.ClockLeadsMs[name][generation]; isMeasured { // The command no longer accepts this node's status.
+			m.Reports.NodeClocks[id] = credentials.NodeClock{Lead: time.Duration(leadMs) * time.Millisecond}
+		}
+		delete(file.RemovalTimes[name], generation)
+		delete(file.ClockLeadsMs[name], generation)
+		if err := cmp.Or(writeRevocationFile(directory, &file), atomicfile.SyncDirectory(directory)); err != nil {
+			return err
+		}
+	}
+	return m.RevokeNode(id)
 }
 
 // RevokeThrough writes an address book that revokes each node's keys up to and including its generation in generations.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
@@ -80,10 +81,13 @@ func (m *Mesh) writeRevokedNodes(directory string) error {
 	}
 	// A removal that is not recorded gets the present time, which rejects no valid receipt.
 	file := recorded.BuildSuccessor(&m.AddressBook, m.Reports.listRevocationsBeyondBook(recorded.MinKeyGenerations), m.Reports.readClock(), m.Reports.NodeClocks)
-	path := filepath.Join(directory, credentials.RevokedNodesFile)
-	if len(file.MinKeyGenerations) == 0 && !atomicfile.IsPresent(path) {
+	if len(file.MinKeyGenerations) == 0 && !atomicfile.IsPresent(filepath.Join(directory, credentials.RevokedNodesFile)) {
 		return nil
 	}
+	return writeRevocationFile(directory, &file)
+}
+
+func writeRevocationFile(directory string, file *credentials.RevokedNodes) error {
 	content, err := file.Format()
 	if err != nil {
 		return err
@@ -92,17 +96,20 @@ func (m *Mesh) writeRevokedNodes(directory string) error {
 	if err := ca.AddRevocationNotice(directory); err != nil {
 		return err
 	}
-	return atomicfile.Write(path, content, 0o600)
+	return atomicfile.Write(filepath.Join(directory, credentials.RevokedNodesFile), content, 0o600)
 }
 
 // UpdateRevocationFiles writes the revocations to the admin directory, and to the mesh's client directory if there is one.
 func (m *Mesh) UpdateRevocationFiles() error {
-	for _, directory := range []string{GetAdminDirectory(m.Directory), GetClientDirectory(m.Directory)} {
-		if atomicfile.IsPresent(directory) {
-			if err := cmp.Or(m.writeRevokedNodes(directory), atomicfile.SyncDirectory(directory)); err != nil {
-				return err
-			}
+	for _, directory := range m.listRevocationDirectories() {
+		if err := cmp.Or(m.writeRevokedNodes(directory), atomicfile.SyncDirectory(directory)); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (m *Mesh) listRevocationDirectories() []string {
+	directories := []string{GetAdminDirectory(m.Directory), GetClientDirectory(m.Directory)}
+	return slices.DeleteFunc(directories, func(directory string) bool { return !atomicfile.IsPresent(directory) })
 }
