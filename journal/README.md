@@ -22,6 +22,7 @@ Decisions:
 - [Early votes ignore forged rounds](decisions/authentic-round-bounds.md)
 - [Splitting `recovery.Recovery`](decisions/recovery-split.md)
 - [Detailed rules of recovery and storage](decisions/rules-of-recovery.md)
+- [The registry log binds each group to one first start](decisions/first-start-ids.md)
 
 Bugs:
 
@@ -58,6 +59,7 @@ Bugs:
 - [A group started as a new mesh on three newly installed witnesses](bugs/new-witnesses-start-empty-group.md)
 - [A rolled-back registry group confirmed another group's first start](bugs/rolled-back-registry-confirms-first-start.md)
 - [Groups with some new disks named no command, and could wait for each other](bugs/first-start-hides-the-command.md)
+- [A reinstalled group started as new, and stayed trusted](bugs/reinstalled-group-stays-trusted.md)
 - [A full disk made a group wait for `resume`](bugs/reopened-store-waits-for-resume.md)
 - [An overtaken report marked a disk only when its group needed it](bugs/overtaken-report-marks-late.md)
 - [A recovery waited forever for a part of a log that a revert had erased](bugs/scan-beyond-a-reverted-log.md)

@@ -13,6 +13,11 @@
 //	Slice  proofs of equivocation
 //	Slice  markers, each the Uint ID of a completed barrier
 //
+// An entry with bindings has them in front of all that:
+//
+//	Uint   4
+//	Slice  bindings, each the Uint of a group and the 8 bytes of a FirstStartID
+//
 // The log's head is a hash chain:
 //
 //	head(0)   = SHA-256("qcmesh/registry-log/v1\n" | Genesis)
@@ -91,9 +96,10 @@ func (p Checkpoint) Extend(entry []byte) Checkpoint {
 	return Checkpoint{Size: p.Size + 1, Head: [32]byte(hash.Sum(nil))}
 }
 
-// Entry is one element of the log: a batch of independent items. Markers take
-// effect first, then updates, then evidence.
+// Entry is one element of the log: a batch of independent items. Markers and
+// bindings take effect first, then updates, then evidence.
 type Entry struct {
+	Bindings []Binding
 	Updates  []authority.Signed
 	Evidence []certificate.Evidence
 	// Markers holds the IDs of completed barriers of earlier entries.
@@ -104,10 +110,22 @@ type Entry struct {
 
 // Code implements codec.Value.
 func (e *Entry) Code(c *codec.Coder) {
-	const maxVersion = int(RevokedSignersExtension) + 1
+	const maxVersion, bindingsVersion = int(RevokedSignersExtension) + 1, 4
 	version := int(e.Extension) + 1
-	if codec.Uint(c, &version); version < 1 || version > maxVersion {
-		c.Fail("registry entry has format version %d, expected 1 to %d", version, maxVersion)
+	if c.IsDecoding() {
+		e.Bindings = nil
+	} else if len(e.Bindings) > 0 {
+		version = bindingsVersion
+	}
+	if codec.Uint(c, &version); version == bindingsVersion {
+		if codec.Slice(c, &e.Bindings, (*Binding).Code); len(e.Bindings) == 0 {
+			c.Fail("registry entry has format version %d, and no bindings", version)
+		}
+		version = int(e.Extension) + 1
+		codec.Uint(c, &version)
+	}
+	if version < 1 || version > maxVersion {
+		c.Fail("registry entry has format version %d, expected 1 to %d", version, bindingsVersion)
 	}
 	if c.IsDecoding() {
 		e.Extension = Extension(version - 1)

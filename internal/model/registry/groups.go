@@ -20,9 +20,12 @@ type group struct {
 	usage                      GroupUsage
 	isDrained                  bool
 	restoreID, storedRestoreID uint64
+	// firstStartID is ReservedFirstStartID unless isBound.
+	firstStartID FirstStartID
+	isBound      bool
 }
 
-// GroupTable has the load, the drain and the restores of each group.
+// GroupTable has the load, the drain, the binding and the restores of each group.
 type GroupTable struct{ groups []group }
 
 // IsDrained reports whether the group gets no stripes of new epochs.
@@ -64,6 +67,9 @@ func (t *GroupTable) extend(groupCount int, drains []topology.GroupID) (isChange
 func (t *GroupTable) logRestore(restore Restore) (isNew bool) {
 	restored := &t.groups[restore.Group]
 	isNew, restored.restoreID = restore.ID > restored.restoreID, max(restored.restoreID, restore.ID)
+	if isNew {
+		restored.firstStartID, restored.isBound = ReservedFirstStartID, true
+	}
 	return isNew
 }
 

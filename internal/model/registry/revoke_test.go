@@ -97,9 +97,8 @@ func TestEncodingOfRevocations(t *testing.T) {
 	require.Equal(t, "entry format version", codec.Append(nil, &registry.Entry{Extension: buildRevoke("a").GetExtension()})[0], 3)
 
 	log, _, _, _ := buildThreeEpochs(t)
-	require.Equal(t, "snapshot format version without revocations", log.AppendSnapshot(nil)[0], 7)
 	log.Apply(buildRevoke("a"))
-	require.Equal(t, "snapshot format version", log.AppendSnapshot(nil)[0], 8)
+	require.Equal(t, "snapshot format version", log.AppendSnapshot(nil)[0], 9)
 }
 
 // revocationModel is a naive reference, which searches all ancestors for each question.

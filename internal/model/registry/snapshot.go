@@ -10,10 +10,7 @@ import (
 
 // The format version must change with the layout below, and with any change to
 // what a log derives. A reader that rejects a snapshot replays the log instead.
-//
-// The second version appends the revoked lineage. A state without any keeps the first, so that
-// a node which has kept its snapshot through the upgrade has the same bytes as the others.
-const snapshotFormatVersion, revokedLineageSnapshotVersion = 7, 8
+const snapshotFormatVersion = 9
 
 // AppendSnapshot appends an encoding of the whole state to buffer. Equal logs give
 // equal bytes, so nodes can vouch for each other's snapshots by a digest.
@@ -36,12 +33,8 @@ type snapshot State
 func (p *snapshot) Code(c *codec.Coder) {
 	s := (*State)(p)
 	version, genesisHead := snapshotFormatVersion, s.genesisHead
-	if len(s.Signers.revokedLineage) > 0 {
-		version = revokedLineageSnapshotVersion
-	}
-	codec.Uint(c, &version)
-	if version != snapshotFormatVersion && version != revokedLineageSnapshotVersion {
-		c.Fail("format version is %d, expected %d or %d", version, snapshotFormatVersion, revokedLineageSnapshotVersion)
+	if codec.Uint(c, &version); version != snapshotFormatVersion {
+		c.Fail("format version is %d, expected %d", version, snapshotFormatVersion)
 	}
 	c.Array(genesisHead[:])
 	if genesisHead != s.genesisHead {
@@ -75,11 +68,9 @@ func (p *snapshot) Code(c *codec.Coder) {
 	s.Identities.codeRevocations(c)
 	codec.Uint(c, &s.Barriers.lastID)
 	codePointers(c, &s.Barriers.pending, func(barrier *pendingBarrier) { s.Barriers.codeBarrier(barrier, &s.Signers, c) })
-	if version == revokedLineageSnapshotVersion {
-		codec.Slice(c, (*[]LineageRevocation)(&s.Signers.revokedLineage), (*LineageRevocation).Code)
-		for _, barrier := range s.Barriers.pending {
-			codeIntegers(c, &barrier.revokedLineage)
-		}
+	codec.Slice(c, (*[]LineageRevocation)(&s.Signers.revokedLineage), (*LineageRevocation).Code)
+	for _, barrier := range s.Barriers.pending {
+		codeIntegers(c, &barrier.revokedLineage)
 	}
 }
 
@@ -145,6 +136,8 @@ func (g *group) Code(c *codec.Coder) {
 	c.Bool(&g.isDrained)
 	codec.Uint(c, &g.restoreID)
 	codec.Uint(c, &g.storedRestoreID)
+	g.firstStartID.Code(c)
+	c.Bool(&g.isBound)
 }
 
 // codeOwnedBytes is Coder.Bytes for a value that must not keep the snapshot in memory.

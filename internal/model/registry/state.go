@@ -109,8 +109,10 @@ func (s *State) appendEntry(encoded []byte, isVerified func(*certificate.Evidenc
 
 	// Markers come first, so that none can complete a barrier of its own entry.
 	s.applyMarkers(entry.Markers)
+	s.Groups.bindGroups(entry.Bindings)
+	s.Groups.bindGroups([]Binding{{Group: topology.RegistryGroup, ID: ReservedFirstStartID}}) // Any entry is history of that group.
 	for _, signed := range entry.Updates {
-		facts, err := s.applyUpdate(signed)
+		facts, err := s.applyUpdate(signed, entry.Bindings)
 		report(facts, err)
 		if errors.Is(err, authority.ErrSuperseded) || errors.Is(err, authority.ErrConflict) {
 			continue // Commands copy listed updates to the journal, and a restore would sign this one anew.
@@ -130,7 +132,7 @@ func (s *State) appendEntry(encoded []byte, isVerified func(*certificate.Evidenc
 	return nil
 }
 
-func (s *State) applyUpdate(signed authority.Signed) (facts *Update, err error) {
+func (s *State) applyUpdate(signed authority.Signed, bindings []Binding) (facts *Update, err error) {
 	var update Update
 	chain, err := s.genesis.Anchor.OpenCurrent(s.authorityChain, signed, &update)
 	if err != nil {
@@ -142,7 +144,7 @@ func (s *State) applyUpdate(signed authority.Signed) (facts *Update, err error) 
 		return nil, err
 	}
 	if change.status == UpdateNew {
-		s.applyChange(change)
+		s.applyChange(change, bindings)
 	}
 	return &change.facts, nil
 }

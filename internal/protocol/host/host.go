@@ -102,6 +102,8 @@ type Host struct {
 	Vector *quorum.Vector
 	// RestoreID points to the ID of the group's latest restore order.
 	RestoreID *uint64
+	// FirstStartID points to that of the disk, which has one once it has been active.
+	FirstStartID *registry.FirstStartID
 
 	err               error
 	isStopping        bool
@@ -170,3 +172,14 @@ func (h *Host) FindEpoch(key storage.Key) *registry.Epoch { return h.Registry.Fi
 
 // IsRestorePending reports whether the group has a restore order whose seals the registry log lacks.
 func (h *Host) IsRestorePending() bool { return *h.RestoreID > h.Registry.Groups.GetRestoreID(h.Group) }
+
+// IsForeignFirstStart reports whether the registry log binds this group to other disks than those with id.
+// The disks of a restore have their ID before the log does.
+func (h *Host) IsForeignFirstStart(id registry.FirstStartID) bool {
+	bound, isBound := h.Registry.Groups.FindFirstStartID(h.Group)
+	return isBound && id != bound && (id != registry.ReservedFirstStartID || !h.IsRestorePending())
+}
+
+// IsActiveOwner reports whether the node is active, on a disk for which its registry log is meant. It changes with
+// the entry that shows otherwise, so no vote precedes the recovery's reaction.
+func (h *Host) IsActiveOwner() bool { return h.Active && !h.IsForeignFirstStart(*h.FirstStartID) }

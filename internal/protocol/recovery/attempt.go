@@ -89,6 +89,7 @@ func (r *Recovery) sendRecoveryRequests() {
 	// Ask every owner each time: one that was recovering may be active or vouched for by now.
 	h.Broadcast(h.Group, bitset.Only(h.Slot), new(r.buildReservation()))
 	a.peers.RequestNewIncarnations()
+	a.peers.RequestNewFirstStart()
 }
 
 // rejectUncheckedLog reports whether only this node's untrusted disk has some registry entries, and sets the store aside if that lasts.
@@ -129,11 +130,12 @@ func (r *Recovery) endUncheckedLogWait() {
 
 func (r *Recovery) activate() {
 	h, incarnation, peers := r.host, r.incarnation.number, r.run.fencing.getCopied()
+	firstStartID, _ := r.run.peers.FindFirstStartID(peers, quorum.Unvouched)
 	r.incarnation.recordBase()
 	r.run.acceptors.joinRegisters()
 	r.log.ConfirmLog()
 	r.records.FinishRecovery()
-	r.disk.finishRecovery(incarnation)
+	r.disk.finishRecovery(incarnation, firstStartID)
 	// The node becomes active before that write is durable. That is safe because each of
 	// its replies waits for all earlier writes.
 	h.Active = h.Err() == nil

@@ -3,13 +3,15 @@ package recovery
 import (
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-const stateVersion = 1
+// stateVersion 2 adds FirstStartID.
+const stateVersion = 2
 
 // Rounds 0, 1, 4, 5 and 16 of the space have values of earlier releases.
 var stateKey = host.RecoveryStateKey
@@ -28,6 +30,8 @@ type state struct {
 	Started []quorum.Incarnation
 	// OrderID is the latest restore order that named a process on this disk.
 	OrderID uint64
+	// FirstStartID is that of the last recovery or restore order.
+	FirstStartID registry.FirstStartID
 }
 
 // distrust ends only with a completed recovery.
@@ -41,7 +45,10 @@ type distrust struct {
 }
 
 func (s *state) Code(c *codec.Coder) {
-	codec.Version(c, stateVersion)
+	version := stateVersion
+	if codec.Uint(c, &version); version < 1 || version > stateVersion {
+		c.Fail("the value has format version %d, this release reads versions 1 to %d", version, stateVersion)
+	}
 	s.GroupState.Code(c)
 	s.Progress.Code(c)
 	for _, flag := range [...]*bool{&s.Recovering, &s.KnownStale, &s.IsReplaced, &s.NeedsStatement, &s.IsUpgrading, &s.WasDeclared} {
@@ -49,6 +56,9 @@ func (s *state) Code(c *codec.Coder) {
 	}
 	codec.Slice(c, &s.Started, (*quorum.Incarnation).Code)
 	codec.Uint(c, &s.OrderID)
+	if version >= 2 {
+		s.FirstStartID.Code(c)
+	}
 }
 
 // Disk is the result of JudgeDisk.

@@ -57,6 +57,9 @@ func (d *ownDisk) isReinstalled() bool {
 	return d.log.IsBehindUnlistedNode() && d.host.Group == topology.RegistryGroup && d.state.RestoreID == 0
 }
 
+// GetReservations returns the highest incarnation that each owner is known to have claimed.
+func (d *ownDisk) GetReservations() quorum.Vector { return d.state.Reserved }
+
 // markVouched follows a statement, or the confirmation of a first start.
 func (d *ownDisk) markVouched() { d.isVouched = true }
 

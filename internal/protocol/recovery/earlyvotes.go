@@ -51,6 +51,10 @@ func (i *incarnation) mayVoteEarly() bool {
 // beginEarlyVotes runs while the recovery copies records.
 func (r *Recovery) beginEarlyVotes() {
 	h, fences := r.host, &r.run.fencing
+	// Only once the group is bound do the peers' first starts decide whether they count.
+	if _, isBound := h.Registry.Groups.FindFirstStartID(h.Group); !isBound {
+		return
+	}
 	if r.incarnation.hasBegunEarlyVotes() || !h.IsDue(fences.earlyVoteTime) || r.disk.isRestoring() || !r.CanVoteAfterReading(fences.fenced) || !r.disk.releaseAnchor() {
 		return
 	}

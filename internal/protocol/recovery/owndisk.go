@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/registrylog"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
@@ -72,8 +73,9 @@ func appendStarted(started []quorum.Incarnation, incarnation quorum.Incarnation)
 }
 
 // finishRecovery stores that incarnation is active, which ends all distrust.
-func (d *ownDisk) finishRecovery(incarnation quorum.Incarnation) {
+func (d *ownDisk) finishRecovery(incarnation quorum.Incarnation, firstStartID registry.FirstStartID) {
 	h, s := d.host, &d.state
+	s.FirstStartID = firstStartID
 	s.Fenced[h.Slot], s.Progress, s.Started = incarnation, wire.Progress{Incarnation: incarnation}, nil
 	s.Recovering, s.distrust, s.WasDeclared = false, distrust{}, h.Machine.GetAnchor().IsDeclared
 	d.isVouched, d.restoreID = true, 0

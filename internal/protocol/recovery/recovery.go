@@ -12,7 +12,7 @@
 //   - run lasts for one recovery. Each of its attempts has a peerset.Set, a fencing and an acceptorCopy.
 //   - Package witness has the reports.
 //
-// It is the only writer of Host.Active, Host.Vector and Host.RestoreID, apart from a failure of the host.
+// It is the only writer of Host.Active, Host.Vector, Host.RestoreID and Host.FirstStartID, apart from a failure of the host.
 package recovery
 
 import (
@@ -102,7 +102,7 @@ func New(h *host.Host, log *registrylog.Log, disk *Disk) *Recovery {
 	r.resume = witness.NewResumeDetector(r.reporter, r.reports)
 	r.incarnation = incarnation{host: h, disk: r.disk, reports: r.reports, reporter: r.reporter, earlyProgress: disk.earlyProgress}
 	r.resetRun(0) // A start that fails has a status too.
-	h.Vector, h.RestoreID = &r.disk.state.Fenced, &r.disk.state.RestoreID
+	h.Vector, h.RestoreID, h.FirstStartID = &r.disk.state.Fenced, &r.disk.state.RestoreID, &r.disk.state.FirstStartID
 	return r
 }
 
@@ -117,7 +117,7 @@ func (r *Recovery) Start(records Records, mayLackRecords bool) {
 
 // IsComplete reports whether the node is active, and no restore keeps it from serving.
 func (r *Recovery) IsComplete() bool {
-	return r.host.Active && !r.host.IsRestorePending() && !r.disk.hasMissedRestore()
+	return r.host.IsActiveOwner() && !r.host.IsRestorePending() && !r.disk.hasMissedRestore()
 }
 
 // IsBusy reports whether a recovery is running, whose resends need frequent ticks.

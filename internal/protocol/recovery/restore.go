@@ -41,6 +41,7 @@ func (r *Recovery) BeginRestore(signed authority.Signed) error {
 
 func (d *ownDisk) addRestoreOrder(order *registry.RestoreOrder) {
 	d.state.RestoreID, d.state.OrderID = max(d.state.RestoreID, order.ID), max(d.state.OrderID, order.ID)
+	d.state.FirstStartID = registry.ReservedFirstStartID
 	d.raiseReservation(d.host.Slot, quorum.Incarnation(order.MinIncarnation))
 }
 
@@ -54,6 +55,11 @@ func (d *ownDisk) permitStaleDisks(orderID uint64) {
 
 // HasRestoreOrder reports whether an order permits the running recovery to use stale disks.
 func (d *ownDisk) HasRestoreOrder() bool { return d.restoreID != 0 }
+
+// IsNamedByPendingRestore reports whether the disk has taken an order, in any start, whose seals the registry log lacks.
+func (d *ownDisk) IsNamedByPendingRestore() bool {
+	return d.HasRestoreOrder() || d.host.IsRestorePending() && d.state.OrderID > d.host.Registry.Groups.GetRestoreID(d.host.Group)
+}
 
 func (d *ownDisk) isRestoring() bool { return d.HasRestoreOrder() || d.host.IsRestorePending() }
 

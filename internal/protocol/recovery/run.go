@@ -102,6 +102,9 @@ func (a *run) endAnswerWait(reserved quorum.Slots) bool {
 // checkFirstStart vouches for a new disk if its group had nothing to lose. Every owner must
 // answer, because any one may have the only log that says otherwise, or the only fence of an earlier disk.
 func (a *run) checkFirstStart() {
+	if a.disk.IsNew() && a.query.HasHistory() {
+		a.disk.isVouched = false
+	}
 	if a.disk.GetTrust() != quorum.New || a.query.HasHistory() || a.peers.GetReserved() != a.host.GetOtherOwners() {
 		return
 	}

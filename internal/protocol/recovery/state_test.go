@@ -2,11 +2,14 @@ package recovery
 
 import (
 	"encoding/hex"
+	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
@@ -45,19 +48,27 @@ func TestStateFormatChangesOnlyWithItsVersion(t *testing.T) {
 		GroupState: wire.GroupState{Fenced: quorum.Vector{1}, Reserved: quorum.Vector{2}, RestoreID: 3},
 		Progress:   wire.Progress{Incarnation: 4, Position: 5},
 		Recovering: true, distrust: distrust{IsReplaced: true, IsUpgrading: true},
-		Started: []quorum.Incarnation{6}, OrderID: 7,
+		Started: []quorum.Incarnation{6}, OrderID: 7, FirstStartID: 8,
 	}
 	expected := strings.Join([]string{
-		"01",                     // version
+		"02",                     // version
 		"01", "0100000000000000", // Fenced
 		"01", "0200000000000000", // Reserved
 		"03",                     // RestoreID
 		"0400000000000000", "05", // Progress
 		"01", "00", "01", "00", "01", "00", // Recovering, KnownStale, IsReplaced, NeedsStatement, IsUpgrading, WasDeclared
 		"01", "0600000000000000", // Started
-		"07", // OrderID
+		"07",               // OrderID
+		"0800000000000000", // FirstStartID
 	}, "")
-	if actual := hex.EncodeToString(codec.Append(nil, &sample)); actual != expected {
+	encoded := codec.Append(nil, &sample)
+	if actual := hex.EncodeToString(encoded); actual != expected {
 		t.Errorf("encoding is %s, expected %s", actual, expected)
+	}
+
+	var decoded state
+	sample.FirstStartID = registry.ReservedFirstStartID
+	if err := codec.Decode(slices.Concat([]byte{1}, encoded[1:len(encoded)-8]), &decoded); err != nil || !reflect.DeepEqual(decoded, sample) {
+		t.Errorf("version 1 decodes to %+v with error %v, expected %+v", decoded, err, sample)
 	}
 }

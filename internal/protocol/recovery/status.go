@@ -97,7 +97,7 @@ func (a *run) needsResume() bool {
 	if !h.IsDue(a.startTime.Add(coldStartTimeout)) || a.disk.HasRestoreOrder() {
 		return false
 	}
-	if !a.peers.CountOwners(reserved, quorum.Trusted).IsSufficient(h.Layout) {
+	if _, isFound := a.peers.FindFirstStartID(reserved, quorum.Trusted); !isFound {
 		return a.peers.NeedsResumeForFirstStart()
 	}
 	return !a.peers.CanRecoverFrom(a.peers.GetCopyable()) ||

@@ -88,6 +88,8 @@ func (r *Recovery) checkReports() {
 func (r *Recovery) checkRegistryLog() {
 	if r.disk.hasMissedRestore() && !r.disk.IsNew() {
 		r.markReplaced("its group was restored without it")
+	} else if r.host.IsForeignFirstStart(r.disk.state.FirstStartID) && !r.disk.IsNew() {
+		r.markReplaced("its group had started before, on other disks")
 	} else if r.disk.isReinstalled() {
 		r.markReplaced("its registry log is empty, unlike that of a node beyond its address book")
 	}

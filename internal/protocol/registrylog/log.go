@@ -112,6 +112,10 @@ func (l *Log) Handle(from host.Peer, message wire.Message) {
 		}
 	case *wire.RelayReply:
 		l.Barriers.HandleRelayReply(from, m)
+	case *wire.FirstStartQuery:
+		l.handleFirstStartQuery(from, m)
+	case *wire.FirstStartReply:
+		l.waiters.visitBindingQueries(func(query *bindingQuery) { query.addReply(from.Node, m) })
 	}
 }
 
@@ -132,6 +136,7 @@ func (l *Log) Flush() {
 	l.Proofs.Flush()
 	l.Syncer.driveSync()
 	if l.isAcceptor() {
+		l.waiters.visitBindingQueries((*bindingQuery).sendRequests)
 		l.proposer.Drive()
 	}
 	l.Entries.saveSnapshot()

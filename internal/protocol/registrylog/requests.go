@@ -54,7 +54,7 @@ func (l *Log) ApplyUpdateUnlessRestored(signed authority.Signed, maxRestoreID ui
 		return
 	}
 	w := &waiter{subject: "a majority of the registry group and of each affected group", deadline: l.host.Now.Add(storeTimeout), done: done}
-	w.extension, w.maxRestoreID = update.GetExtension(), maxRestoreID
+	w.extension, w.maxRestoreID, w.bindings = update.GetExtension(), maxRestoreID, &bindingQuery{host: l.host, update: update}
 	w.poll = func() (bool, error) {
 		// A rotation may arrive while the update waits.
 		if err := chain.CheckExtends(l.Members.GetAuthorityChain()); err != nil {

@@ -46,6 +46,8 @@ const (
 	MaxWaiters = 1024
 	// storeTimeout ends the wait for an update or an import to be stored. The caller may repeat it.
 	storeTimeout = 10 * time.Second
+	// bindingResendInterval separates the first transmissions of a wire.FirstStartQuery.
+	bindingResendInterval = 100 * time.Millisecond
 	// syncTimeout ends a majority read before the request that needs it times out.
 	// For other callers it grows with the measured latency, up to maxSyncTimeout.
 	syncTimeout    = time.Second

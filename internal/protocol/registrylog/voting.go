@@ -10,7 +10,7 @@ import (
 )
 
 // canVote reports whether this node counts in majorities.
-func (l *Log) canVote() bool { return l.host.Active && l.fork.splitView == nil }
+func (l *Log) canVote() bool { return l.host.IsActiveOwner() && l.fork.splitView == nil }
 
 func (l *Log) isAcceptor() bool { return l.host.Group == topology.RegistryGroup && l.canVote() }
 
@@ -70,6 +70,10 @@ func (p proposerLog) BuildEntry() []byte {
 	entry := registry.Entry{Evidence: l.Proofs.ListVerifiedProofs(proofpool.MaxProofsPerMessage), Markers: l.Barriers.ListCompleteBarriers()}
 	if w := l.waiters.findNewUpdate(); w != nil {
 		entry.Updates, entry.Extension = append(entry.Updates, w.newUpdate), w.extension
+		entry.Bindings, _ = w.bindings.listBindings()
+	}
+	if l.host.Registry.Size() == 0 {
+		entry.Bindings = append(entry.Bindings, registry.Binding{Group: topology.RegistryGroup, ID: *l.host.FirstStartID})
 	}
 	return codec.Append(nil, &entry)
 }

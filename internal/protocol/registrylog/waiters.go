@@ -22,6 +22,8 @@ type waiter struct {
 	extension registry.Extension
 	// maxRestoreID is the highest restore ID of the registry group after which newUpdate may be proposed.
 	maxRestoreID uint64
+	// bindings must be complete before newUpdate is proposed.
+	bindings *bindingQuery
 }
 
 // waiterList has the callers that wait for the log.
@@ -68,10 +70,15 @@ func (l *waiterList) pollWaiters() {
 
 func (l *waiterList) expireWaiters() {
 	l.completeWaiters(func(w *waiter) (bool, error) {
-		if l.host.IsDue(w.deadline) {
-			return true, fmt.Errorf("%w: timed out waiting for %s", host.ErrUnavailable, w.subject)
+		if !l.host.IsDue(w.deadline) {
+			return false, nil
 		}
-		return false, nil
+		if w.newUpdate != nil {
+			if err := w.bindings.checkComplete(); err != nil {
+				return true, fmt.Errorf("%w: timed out waiting for %w", host.ErrUnavailable, err)
+			}
+		}
+		return true, fmt.Errorf("%w: timed out waiting for %s", host.ErrUnavailable, w.subject)
 	})
 }
 
@@ -79,7 +86,7 @@ func (l *waiterList) expireWaiters() {
 func (l *waiterList) findNewUpdate() *waiter {
 	for _, w := range l.waiters {
 		// A restore's entry may have arrived since the last poll.
-		if w.newUpdate != nil && checkNoLaterRestore(l.host.Registry, w.maxRestoreID) == nil {
+		if w.newUpdate != nil && checkNoLaterRestore(l.host.Registry, w.maxRestoreID) == nil && w.bindings.checkComplete() == nil {
 			return w
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/storage/locator"
 )
@@ -100,6 +101,8 @@ type OwnerState struct {
 	ReportedEnd locator.Position
 	// HasAcceptedValue means that its Paxos register has a value which is not in its registry log.
 	HasAcceptedValue bool
+	// FirstStartID has no meaning for a disk that was never active.
+	FirstStartID registry.FirstStartID
 }
 
 func (s *OwnerState) Code(c *codec.Coder) {
@@ -111,6 +114,7 @@ func (s *OwnerState) Code(c *codec.Coder) {
 	s.EarlyEnd.Code(c)
 	codec.Uint(c, &s.ReportedEnd)
 	c.Bool(&s.HasAcceptedValue)
+	s.FirstStartID.Code(c)
 }
 
 // Reserve asks a peer to remember an incarnation without fencing older ones.

@@ -82,6 +82,8 @@ const (
 	kindStatementEnd
 	kindStatementPull
 	kindStatementPullReply
+	kindFirstStartQuery
+	kindFirstStartReply
 )
 
 var constructors = [...]func() Message{
@@ -137,6 +139,8 @@ var constructors = [...]func() Message{
 	kindStatementEnd:       construct[StatementEnd],
 	kindStatementPull:      construct[StatementPull],
 	kindStatementPullReply: construct[StatementPullReply],
+	kindFirstStartQuery:    construct[FirstStartQuery],
+	kindFirstStartReply:    construct[FirstStartReply],
 }
 
 func construct[T any, P interface {

@@ -4,6 +4,7 @@
 //	groupModel       requests that overlap recoveries, message by message, with stale and silent owners, and early votes
 //	copiesModel      second machines, the fence rule, and originals that return after a restore
 //	firstStartModel  first starts, and machines that are installed again
+//	bindingModel     the IDs that tell one first start of a group from another
 //	growthModel      the extension of five owners to six, with callers and disks from before it
 //	paxosModel       a silent proposer, and acceptors that recover
 //	journalModel     the comparison of a store with its journal

@@ -203,7 +203,7 @@ func TestMovedJournalsStartOnAStatement(t *testing.T) {
 func TestStoresOfAnEarlierReleaseNeedAStatement(t *testing.T) {
 	for name, anchorLags := range map[string][]storage.Position{"first release": nil, "with anchor.bin": {0}, "with a lagging marker": {0, 100}} {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, 5, 1, func(s *scenario) {
+			runUpgradeScenario(t, 5, 1, func(s *scenario) {
 				s.decideAll(certificateX)
 				for _, n := range s.nodes {
 					var anchors []wire.Progress
@@ -231,7 +231,7 @@ func TestLaggingAnchorsOfAnEarlierReleaseNeedNoRestore(t *testing.T) {
 		"three starts": func(s *scenario) { s.restartGroupRepeatedly(3) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, 3, 1, func(s *scenario) {
+			runUpgradeScenario(t, 3, 1, func(s *scenario) {
 				s.decideAll(certificateX)
 				var anchors []wire.Progress
 				for _, n := range s.nodes {
@@ -252,7 +252,7 @@ func TestLaggingAnchorsOfAnEarlierReleaseNeedNoRestore(t *testing.T) {
 func TestAnchorFilesOfAnEarlierReleaseRevealARollback(t *testing.T) {
 	for name, bootCount := range map[string]int{"booted twice": 0, "booted 12 times": 10} {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, 3, 1, func(s *scenario) {
+			runUpgradeScenario(t, 3, 1, func(s *scenario) {
 				real := s.testBackup(func() {}, func() { s.restartGroupRepeatedly(bootCount) })
 				s.repairMesh()
 				for _, n := range s.nodes {

@@ -100,7 +100,7 @@ func TestFirstStartFencesAtEveryOwner(t *testing.T) {
 
 // Group 1 returns to machines that an earlier release has left. Only the reports that group 0 has stored reveal that.
 func TestUpgradeCountsTheReportsThatAnEarlierReleaseHasStored(t *testing.T) {
-	runScenario(t, 3, 2, func(s *scenario) {
+	runUpgradeScenario(t, 3, 2, func(s *scenario) {
 		owners := s.getOwners(1)
 		var backups []disk
 		for _, n := range owners {

@@ -87,6 +87,8 @@ const (
 	copiedKey
 	faultDuringEarlyVotes
 	resumedImport
+	// Only RunReinstallSchedule reaches this one.
+	secondFirstStart
 	situationCount
 )
 
@@ -173,6 +175,8 @@ var situationNames = [situationCount]string{
 	copiedKey:             "a recovery copied a record for an early vote",
 	faultDuringEarlyVotes: "a fault hit a node that voted early",
 	resumedImport:         "a later start continued an import",
+
+	secondFirstStart: "a reinstalled group started as new",
 }
 
 func (s Situation) String() string { return situationNames[s] }

@@ -70,7 +70,7 @@ func TestUpgradeRequiresAStopAtOrAfterALaggingAnchor(t *testing.T) {
 		}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runScenarioSeeds(t, 5, 1, 1, func(s *scenario) {
+			runScenarioVariants(t, meshConfig{replicas: 5, groupCount: 1, isFromEarlierRelease: true}, 1, func(s *scenario) {
 				n := s.nodes[0]
 				d := earlierDisk{state: n.getProcess().downgradeNode(), disk: n.current}
 				d.anchor, d.state.observations = wire.Progress{Incarnation: n.incarnation - 1, Position: d.end}, nil

@@ -73,7 +73,7 @@ func buildXAt(round uint64) submission {
 }
 
 func TestSchedulesWithSlowCopies(t *testing.T) {
-	requireSituations(t, runSchedules(t, RunSlowCopySchedule, (*scheduleCount+7)/8), earlyVote, situationCount)
+	requireSituations(t, runSchedules(t, RunSlowCopySchedule, (*scheduleCount+7)/8), earlyVote, secondFirstStart)
 }
 
 func TestRefillingOwnerVotesOnNewKeysAfterItsSourcesFail(t *testing.T) {

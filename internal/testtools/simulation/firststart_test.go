@@ -1,12 +1,15 @@
 package simulation
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
@@ -197,6 +200,81 @@ func TestGroupsWithNewAndStaleDisksHoldUntilARestore(t *testing.T) {
 		}
 		s.restoreMesh()
 		s.waitUntilSettled()
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The other owners restart after some have ended the first start. They inherit its ID only if those suffice.
+func TestInterruptedFirstStartEndsWithOneID(t *testing.T) {
+	t.Parallel()
+	for activeCount := 1; activeCount < 6; activeCount++ {
+		s := &scenario{newMesh(meshConfig{replicas: 6, groupCount: 1}, rand.New(rand.NewPCG(*firstSeed, 0)), nil), t}
+		if err := catchViolation(func() {
+			delayed := s.nodes[activeCount:]
+			fenceReplies := s.dropPackets(hasType[*wire.FenceReply], matchReceiver(delayed...))
+			s.waitForRecovery(s.nodes[:activeCount]...)
+			for _, n := range delayed {
+				n.restartProcess()
+			}
+			s.network.removeFilter(fenceReplies)
+			s.waitUntilSettled()
+			for _, p := range listProcesses(s.nodes) {
+				if expected := *s.nodes[0].getProcess().verifier.FirstStartID; *p.verifier.FirstStartID != expected {
+					reportViolation("progress", "%s has the first-start ID %x, expected %x", p, *p.verifier.FirstStartID, expected)
+				}
+			}
+			s.acceptInNewEpoch(0)
+		}); err != nil {
+			t.Errorf("activeCount=%d: %v", activeCount, err)
+		}
+	}
+}
+
+// Node 0 leaves when only it has ended the first start, so its disk has no fence of another owner, and no registry entry.
+// It returns after all six machines were installed again. Only the other group, which starts last, knows of the epoch.
+func TestReinstalledOwnersInheritNoIDFromOneReturningDisk(t *testing.T) {
+	t.Parallel()
+	s := &scenario{newMesh(meshConfig{replicas: 6, groupCount: 2}, rand.New(rand.NewPCG(*firstSeed, 0)), nil), t}
+	if err := catchViolation(func() {
+		owners, witnesses := s.getOwners(0), s.getOwners(1)
+		fences := s.dropPackets(hasType[*wire.Fence], matchSender(owners[1:]...))
+		s.waitForRecovery(owners[0])
+		early := *owners[0].current
+		s.network.removeFilter(fences)
+		s.waitUntilSettled()
+		conflicting := s.acceptInNewEpoch(0)
+		conflicting.digest = buildDigest(1)
+
+		s.crashAllNodes()
+		s.restores.hasLostGroups = true
+		s.reinstallNodes(owners[1:]...)
+		owners[0].replaceMachine(early.image, early.machine)
+		owners[0].start()
+		s.runFor(longWait)
+		s.stateFirstStart(0)
+		s.runUntil(func() error { return checkActive(owners) })
+		startNodes(witnesses...)
+		s.restoreLostGroups(conflicting)
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The epoch's entry must name the group's first start, so it waits until a majority of that group is back.
+func TestFirstEpochWaitsForEachGroupsID(t *testing.T) {
+	t.Parallel()
+	s := &scenario{newMesh(meshConfig{replicas: 6, groupCount: 2}, rand.New(rand.NewPCG(*firstSeed, 0)), nil), t}
+	if err := catchViolation(func() {
+		s.waitUntilSettled()
+		s.isolateNodes(s.getOwners(1)[:3]...)
+		result := s.nodes[0].getProcess().proposeUpdate(buildScenarioEpoch(scenarioKey.Epoch))
+		s.runFor(progressTimeout / 2)
+		if !errors.Is(*result, host.ErrUnavailable) || !strings.Contains((*result).Error(), "majority of group 1") || s.checker.log.Size() > 0 {
+			reportViolation("progress", "the update has the result %q and left %d entries, expected a timeout that names group 1", *result, s.checker.log.Size())
+		}
+		s.repairMesh()
+		s.acceptInNewEpoch(1)
 	}); err != nil {
 		t.Fatal(err)
 	}

@@ -117,7 +117,7 @@ func (k *checker) checkDurability(group topology.GroupID) {
 
 func (k *checker) checkMarkDurability(history *keyHistory) {
 	accepted := history.accepted
-	if !k.mayLackHistory(history.key) && k.mesh.countOwners(k.locateKey(history.key), func(owner *node) bool {
+	if !k.mesh.restores.hasLostGroups && !k.mayLackHistory(history.key) && k.mesh.countOwners(k.locateKey(history.key), func(owner *node) bool {
 		return k.wouldOmitMark(owner, history.key, accepted.digest)
 	}) >= k.mesh.layout.Majority() {
 		reportViolation("mark durability", "a majority of active owners has no durable mark for the accepted %s", accepted.submission)
@@ -125,7 +125,7 @@ func (k *checker) checkMarkDurability(history *keyHistory) {
 }
 
 func (k *checker) checkLogDurability(group topology.GroupID) {
-	if k.mesh.isRetired(group) {
+	if k.mesh.isRetired(group) || k.mesh.restores.hasLostGroups {
 		return
 	}
 	for _, barrier := range k.storedBarriers {

@@ -81,6 +81,8 @@ type meshConfig struct {
 	hasImports bool
 	// hasSites gives the address book a site for each two slots of all groups.
 	hasSites bool
+	// isFromEarlierRelease leaves the disks without a first-start ID.
+	isFromEarlierRelease bool
 }
 
 // conditions are the background behaviour of the network, disks and processors.
@@ -148,6 +150,9 @@ func newMesh(config meshConfig, random *rand.Rand, trace io.Writer) *mesh {
 	m := newStoppedMesh(config, random, trace)
 	m.placeAllNodes(config.hasSites)
 	m.startFormattedNodes()
+	if config.isFromEarlierRelease {
+		m.eraseFirstStartIDs()
+	}
 	return m
 }
 

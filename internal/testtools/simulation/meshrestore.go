@@ -34,6 +34,8 @@ type restoreHistory struct {
 	combinesFaults bool
 	// isRolledBack lasts from a rollback of the whole mesh to its restore.
 	isRolledBack bool
+	// hasLostGroups lasts from a reinstallation to its restore. A majority may then be active without the registry log, and so without its records.
+	hasLostGroups bool
 }
 
 func (h *restoreHistory) chooseID() uint64 {

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
@@ -83,7 +82,7 @@ func TestQuotaNeverHoldsAConflictOnAKnownKey(t *testing.T) {
 
 func TestRestoreMarksOnlyItsGroupsHistoryAsIncomplete(t *testing.T) {
 	runScenario(t, 3, 2, func(s *scenario) {
-		s.applyUpdate(&registry.Update{Restores: []registry.Restore{{ID: 1, Group: 1}}})
+		s.restoreGroup(1)
 		for group, expected := range []bool{false, true} {
 			sealed := s.moveToGroup(certificateX, topology.GroupID(group))
 			if result := s.decideAll(sealed)[0].result; result.Reason != certificate.ReasonSealed || result.HistoryIncomplete != expected {

@@ -99,7 +99,8 @@ func TestRecoveryCopiesARecordThatNoRepairBrings(t *testing.T) {
 
 // Node-4 has a mark that is void at the others when a restore ends its dispute.
 func TestRepairFromARecordWithAVoidMarkLeavesEqualRecords(t *testing.T) {
-	runScenario(t, 5, 1, func(s *scenario) {
+	// Only disks without a first-start ID stay active through a restore that has given them no order.
+	runUpgradeScenario(t, 5, 1, func(s *scenario) {
 		late := s.lagBehindQuarantine(s.nodes[4])
 		s.endorseAt(late, s.nodes[4])
 		s.dropPackets(hasType[*wire.ReadReply], matchReceiver(s.nodes[4]))

@@ -13,7 +13,7 @@ import (
 )
 
 func TestForeignDiskIsRejected(t *testing.T) {
-	runScenario(t, 3, 2, func(s *scenario) {
+	runUpgradeScenario(t, 3, 2, func(s *scenario) {
 		s.decideAll(s.moveToGroup(certificateX, 0))
 		s.runFor(5 * longWait)
 		content := s.nodes[0].current.image

@@ -54,6 +54,11 @@ func runScenarioSeeds(t *testing.T, replicas, groupCount int, seedCount uint64, 
 	runScenarioVariants(t, meshConfig{replicas: replicas, groupCount: groupCount}, seedCount, script)
 }
 
+// runUpgradeScenario is runScenario for a mesh that an earlier release has started.
+func runUpgradeScenario(t *testing.T, replicas, groupCount int, script func(*scenario)) {
+	runConfiguredScenario(t, meshConfig{replicas: replicas, groupCount: groupCount, isFromEarlierRelease: true}, script)
+}
+
 // runConfiguredScenario is runScenario for any shape of mesh.
 func runConfiguredScenario(t *testing.T, config meshConfig, script func(*scenario)) {
 	runScenarioVariants(t, config, scenarioSeedCount, script)

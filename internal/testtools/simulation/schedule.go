@@ -43,7 +43,7 @@ func RunSchedule(seed uint64, replicas int, trace io.Writer) Outcome {
 func drawMeshConfig(random *rand.Rand, replicas int) meshConfig {
 	return meshConfig{
 		replicas: cmp.Or(replicas, drawElement(random, 3, 5, 5, 6, 6, 6)), groupCount: drawElement(random, 1, 1, 2, 2, 3),
-		hasUndeclaredAnchors: random.IntN(3) == 0, hasImports: random.IntN(3) > 0,
+		hasUndeclaredAnchors: random.IntN(3) == 0, hasImports: random.IntN(3) > 0, isFromEarlierRelease: random.IntN(4) == 0,
 	}
 }
 

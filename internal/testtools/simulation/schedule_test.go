@@ -54,6 +54,10 @@ func TestRestoresWithDamageAndStrayCopies(t *testing.T) {
 	runSchedules(t, RunRestoreSchedule, (*scheduleCount+7)/8)
 }
 
+func TestSchedulesWithReinstalledGroups(t *testing.T) {
+	requireSituations(t, runSchedules(t, RunReinstallSchedule, (*scheduleCount+3)/4), secondFirstStart, situationCount)
+}
+
 // runSchedules returns the number of schedules that reached each situation.
 func runSchedules(t *testing.T, run func(uint64, int, io.Writer) Outcome, seedCount uint64) (reachedCounts [situationCount]int) {
 	if *isReplay {

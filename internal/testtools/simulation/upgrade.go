@@ -1,9 +1,11 @@
 package simulation
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
@@ -53,9 +55,35 @@ func (s *earlierState) Code(c *codec.Coder) {
 	}
 }
 
+// eraseFirstStartIDs ends the first start of a new mesh as an earlier release does: each stored state gets format version 1.
+func (m *mesh) eraseFirstStartIDs() {
+	m.waitUntilSettled()
+	m.runUntil(func() error {
+		if slices.ContainsFunc(m.processes, func(p *process) bool { return p.verifier.GetUnsyncedSize() > 0 }) {
+			return errors.New("a write is not durable")
+		}
+		return nil
+	})
+	for _, p := range m.processes {
+		*p.verifier.FirstStartID = registry.ReservedFirstStartID
+		for _, state := range []*logRecord{p.disk.findRecord(stateKey), p.store.findRecord(stateKey)} {
+			if state.value[0] != 1 {
+				state.value = slices.Concat([]byte{1}, state.value[1:len(state.value)-8])
+			}
+		}
+	}
+}
+
+func (p *process) hasFirstStartID() bool {
+	return *p.verifier.FirstStartID != registry.ReservedFirstStartID
+}
+
 // downgradeNode stops the active p, and leaves its store and its machine as an earlier release does. anchors are the values of anchor.bin.
 // It returns the state that it has written.
 func (p *process) downgradeNode(anchors ...wire.Progress) earlierState {
+	if p.hasFirstStartID() {
+		reportViolation("the disk format", "%s has a first-start ID, which no earlier release stores", p)
+	}
 	earlier, d := earlierState{observations: p.verifier.Recovery.ListObservations()}, p.disk
 	p.crash()
 	last := *d.findRecord(stateKey)
@@ -76,7 +104,7 @@ func (d *disk) appendValue(key storage.Key, value codec.Value) {
 
 // upgradeNode restarts p on its own disk, as that of the first release: without an identity, a journal or an anchor.bin.
 func (g *faultGenerator) upgradeNode(p *process) {
-	if p.node.isStale() || p != p.node.findVoter() {
+	if p.node.isStale() || p != p.node.findVoter() || p.hasFirstStartID() {
 		return
 	}
 	g.mark(adoptedDisk)

@@ -17,6 +17,8 @@ func (s *Set) JudgeOwner(slot int) quorum.Trust {
 	switch {
 	case !owner.Active && IsForeignFence(s.host.Vector[slot], owner.Base, owner.Started):
 		return quorum.Replaced
+	case !s.isOwnerNew(slot) && s.host.IsForeignFirstStart(owner.FirstStartID) && !s.disk.IsNamedByPendingRestore():
+		return quorum.Replaced
 	case !s.reports.HasLostReport(slot, owner.Incarnation, owner.DiskHistory):
 		return owner.Trust
 	case owner.Trust == quorum.New || owner.Trust == quorum.Replaced:
@@ -30,12 +32,12 @@ func IsForeignFence(fence quorum.Incarnation, progress wire.Progress, started []
 	return fence > progress.Incarnation && !slices.Contains(started, fence)
 }
 
-// isOwnerNew reports whether this node, or a recovering peer that has answered the attempt, has a disk that was never active.
+// isOwnerNew reports whether this node, or a peer that has answered the attempt, has a disk that was never active.
 func (s *Set) isOwnerNew(slot int) bool {
 	if slot == s.host.Slot {
 		return s.disk.IsNew()
 	}
-	return s.replies[slot].Base.Incarnation == 0
+	return !s.replies[slot].Active && s.replies[slot].Base.Incarnation == 0
 }
 
 // hasAcceptedValue describes the Paxos register of this node, or of a peer that has answered the attempt.
@@ -72,16 +74,17 @@ func (s *Set) getKnownStale() quorum.Slots {
 	return stale
 }
 
-// CountOwners counts this node and peers. It counts an unvouched disk as unvouchedTrust.
-func (s *Set) CountOwners(peers quorum.Slots, unvouchedTrust quorum.Trust) (set quorum.ReadSet) {
-	active, hasAll := s.getActivePeers(), peers == s.host.GetOtherOwners()
-	for slot := range (peers | bitset.Only(s.host.Slot)).All() {
+// CountOwners counts this node and peers, whatever their first starts. It counts an unvouched disk as unvouchedTrust.
+func (s *Set) CountOwners(peers quorum.Slots, unvouchedTrust quorum.Trust) quorum.ReadSet {
+	return s.countOwners(peers|bitset.Only(s.host.Slot), unvouchedTrust)
+}
+
+func (s *Set) countOwners(owners quorum.Slots, unvouchedTrust quorum.Trust) (set quorum.ReadSet) {
+	active := s.getActivePeers()
+	for slot := range owners.All() {
 		switch trust := s.JudgeOwner(slot); {
 		case active.Has(slot):
 			set.AddActive()
-		case trust == quorum.Trusted && !hasAll && s.isOwnerNew(slot):
-			// A first start fences at every owner, so that any one disk can refute a second.
-			set.Add(quorum.New)
 		case trust == quorum.Unvouched && unvouchedTrust != quorum.Trusted && s.hasAcceptedValue(slot):
 			// The recovery omits that value, although it may be chosen, so the owner must not count.
 			set.Add(quorum.Replaced)
@@ -96,18 +99,18 @@ func (s *Set) CountOwners(peers quorum.Slots, unvouchedTrust quorum.Trust) (set 
 
 // CanRecoverFrom reports whether this disk and those of peers have every acknowledged write, or all that a restore can save.
 func (s *Set) CanRecoverFrom(peers quorum.Slots) bool {
-	layout, set := s.host.Layout, s.CountOwners(peers, quorum.Unvouched)
-	if s.disk.HasRestoreOrder() && set.ActiveCount < layout.RecoveryQuorum() {
+	if s.disk.HasRestoreOrder() && s.CountOwners(peers, quorum.Unvouched).ActiveCount < s.host.Layout.RecoveryQuorum() {
 		return peers == s.host.GetOtherOwners()
 	}
-	return set.IsSufficient(layout)
+	_, isFound := s.FindFirstStartID(peers, quorum.Unvouched)
+	return isFound
 }
 
 // ChoosePeers sets the peers to fence and copy, and reports whether any suffice. IsColdStart is valid either way.
 func (s *Set) ChoosePeers() bool {
 	reserved := s.GetCopyable()
 	active := reserved & s.getActivePeers()
-	s.isColdStart = active.Count() < s.host.Layout.RecoveryQuorum()
+	s.isColdStart = active.Count() < s.host.Layout.RecoveryQuorum() || !s.CanRecoverFrom(active)
 	switch intact := reserved &^ s.getKnownStale(); {
 	case !s.isColdStart:
 		s.chosen = active

@@ -29,6 +29,10 @@ type Disk interface {
 	HasUncheckedEntries(trustedSize uint64) bool
 	// HasRestoreOrder reports whether an order permits this recovery to use stale disks.
 	HasRestoreOrder() bool
+	// IsNamedByPendingRestore also holds after a restart, until the registry log has that restore.
+	IsNamedByPendingRestore() bool
+	// GetReservations returns its wire.GroupState.Reserved.
+	GetReservations() quorum.Vector
 }
 
 // Set has the replies to one attempt's reservations. Its results also follow the fences in Host.Vector, the disk and the reports.

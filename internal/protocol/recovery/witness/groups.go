@@ -63,6 +63,6 @@ func (g Groups) listFirstStartGroups() []topology.GroupID {
 
 // HasLoggedHistory reports whether this node's registry log shows that the disks of group may have had content.
 func HasLoggedHistory(h *host.Host, group topology.GroupID) bool {
-	state := h.Registry
-	return state.Groups.GetUsage(group).EpochCount > 0 || group == topology.RegistryGroup && state.Size() > 0
+	_, isBound := h.Registry.Groups.FindFirstStartID(group)
+	return isBound || h.Registry.Groups.GetUsage(group).EpochCount > 0
 }

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-const randomTests = "^(TestRandomSchedules|TestRestoresWithDamageAndStrayCopies|TestSchedulesWithPrechecksAndForgers|TestSchedulesWithSlowCopies|TestSchedulesWithGrowth|TestSchedulesWithProductionCommands)$"
+const randomTests = "^(TestRandomSchedules|TestRestoresWithDamageAndStrayCopies|TestSchedulesWithPrechecksAndForgers|TestSchedulesWithSlowCopies|TestSchedulesWithGrowth|TestSchedulesWithReinstalledGroups|TestSchedulesWithProductionCommands)$"
 
 var (
 	failedTestPattern = regexp.MustCompile(`^--- FAIL: (\w+)`)

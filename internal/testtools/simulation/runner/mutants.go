@@ -11,7 +11,7 @@ var mutants = []mutant{
 		{"protocol/recovery/recovery.go", "r.driveRecovery()", "r.activate()"},
 	}},
 	{"barrier and Paxos answered during recovery", []edit{
-		{"protocol/registrylog/voting.go", "return l.host.Active && ", "return "},
+		{"protocol/registrylog/voting.go", "return l.host.IsActiveOwner() && ", "return "},
 	}},
 	{"no discard rule", []edit{
 		{"model/quorum/quorum.go", "t.incarnations[slot] >= t.fenced[slot]", "true"},

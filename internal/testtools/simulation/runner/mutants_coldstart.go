@@ -4,7 +4,7 @@ func init() {
 	const acceptor = "protocol/recovery/acceptor.go"
 	mutants = append(mutants,
 		mutant{"cold start: new disks count without every owner", []edit{
-			{"protocol/recovery/peerset/count.go", "!hasAll && s.isOwnerNew(slot)", "!hasAll && slot == s.host.Slot && s.isOwnerNew(slot)"},
+			{"protocol/recovery/peerset/firststart.go", "peers&agreeing != h.GetOtherOwners()", "peers&^agreeing != 0"},
 		}},
 		mutant{"cold start: an upgrade ignores the stored reports", []edit{{"protocol/recovery/recovery.go", "r.disk.loadEarlierReports(r.reports)", ""}}},
 		mutant{"cold start: an unvouched disk keeps its accepted value", []edit{{acceptor, "== quorum.Trusted || isConfirmed", "== quorum.Trusted || isConfirmed || true"}}},

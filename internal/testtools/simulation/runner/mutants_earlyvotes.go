@@ -29,7 +29,7 @@ func init() {
 		mutant{"early: rounds without their sender's prunes", []edit{
 			{"protocol/replica/server.go", "\t\th.Send(from, reply)", "if _, isRounds := reply.(*wire.RoundScanReply); isRounds {\nheader.Dependency = h.DependOn(0)\n}\nh.Send(from, reply)"},
 		}},
-		mutant{"early: votes during a restore", []edit{{"protocol/recovery/restore.go", "return d.HasRestoreOrder() || d.host.IsRestorePending()", "return false"}}},
+		mutant{"early: votes during a restore", []edit{{"protocol/recovery/restore.go", "{ return d.HasRestoreOrder() || d.host.IsRestorePending() }", "{ return false }"}}},
 		mutant{"early: a vote with a successor's incarnation", []edit{{"protocol/recovery/earlyvotes.go", "!i.isSuperseded() && ", ""}}},
 		mutant{"early: endorsements take their vector later", []edit{{merge, "h.Active && reply.Endorsed", "reply.Endorsed"}}},
 		mutant{"early: votes outlast the disk's trust", []edit{{"protocol/recovery/trust.go", "r.incarnation.endEarlyVotes()", ""}}},
