@@ -143,6 +143,22 @@ func TestVerifiedRecordVouchesOnlyForItsOwnStatements(t *testing.T) {
 	})
 }
 
+// After the seal, the repeated forgery is no endorsement, and its bytes equal those of the stored one.
+func TestUnverifiedRecordVouchesForNoStatement(t *testing.T) {
+	runScenario(t, 6, 1, func(s *scenario) {
+		forgery := forgeSubmission(certificateX)
+		s.storeUnverifiedAt(forgery, s.nodes...)
+		s.applyUpdate(buildSealUpdate(scenarioKey.Round))
+		s.runFor(shortWait)
+		s.submitPrecheckedAt(forgery, s.nodes...)
+		for _, n := range s.nodes {
+			if stored := s.loadStored(n, scenarioKey); !stored.IsUnverified && len(stored.Record.Sets) > 0 {
+				reportViolation("authentic statements", "%s has stored a forgery as verified", n.id)
+			}
+		}
+	})
+}
+
 // listIntervals returns the precheck.DatingInterval that each node's clock is in.
 func (s *scenario) listIntervals() (intervals []int64) {
 	for _, n := range s.nodes {
