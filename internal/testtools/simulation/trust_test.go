@@ -425,7 +425,7 @@ func TestUnvouchedDiskWithTheLongestLogIsNotSetAside(t *testing.T) {
 
 // Four owners are thought lost, and the group is restored on new machines. The originals boot while the owners that know of that are down.
 func TestOriginalsThatMissedARestoreStartNoQuorum(t *testing.T) {
-	runScenario(t, 6, 2, func(s *scenario) {
+	script := func(s *scenario) {
 		owners := s.getOwners(1)
 		for _, n := range owners[:4] {
 			n.startSubstitute(emptyImage)
@@ -443,7 +443,9 @@ func TestOriginalsThatMissedARestoreStartNoQuorum(t *testing.T) {
 		s.runFor(maxOutageDuration)
 		s.requireTrust(quorum.Replaced, owners[:4]...)
 		s.restoreGroup(1)
-	})
+	}
+	t.Run("with a first-start ID", func(t *testing.T) { runScenario(t, 6, 2, script) })
+	t.Run("without one", func(t *testing.T) { runUpgradeScenario(t, 6, 2, script) })
 }
 
 func (s *scenario) listRunningOwners(group topology.GroupID) []*node {
