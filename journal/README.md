@@ -247,6 +247,7 @@ Bugs:
 - [Two slow clocks misdated marks](bugs/tied-clocks-misdate-marks.md)
 - [Statements were lost on their way to a key's new group](bugs/transferred-statements-are-lost.md)
 - [A proof was reported as stored before its copy existed](bugs/uncopied-proof-is-lost.md)
+- [A minority's mark stayed listed if it was copied while a proof was unlogged](bugs/unlogged-proof-keeps-minority-mark.md)
 - [Two statements without a record gave no evidence after a partition](bugs/unrecorded-statements-never-meet.md)
 - [A lying owner could void a real acceptance](bugs/void-mark-from-lying-owner.md)
 - [A watch's proofs could be lost in four ways](bugs/watch-log-and-journal.md)

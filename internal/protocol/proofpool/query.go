@@ -42,6 +42,16 @@ func (p *Pool) GetUnlogged(epoch *registry.Epoch) bitset.Set {
 	return members &^ epoch.Accused
 }
 
+// GetProven returns the members of GetUnlogged(epoch) whose proof is verified. This node never counts them again.
+func (p *Pool) GetProven(epoch *registry.Epoch) (members bitset.Set) {
+	for index := range p.GetUnlogged(epoch).All() {
+		if p.bySigner[epoch.Members[index].PublicKey] != nil {
+			members |= bitset.Only(index)
+		}
+	}
+	return members
+}
+
 // ListMemberProofs returns the proofs against members, a subset of GetUnlogged(epoch).
 func (p *Pool) ListMemberProofs(epoch *registry.Epoch, members bitset.Set) []certificate.Evidence {
 	var proofs []certificate.Evidence

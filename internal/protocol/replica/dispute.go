@@ -11,6 +11,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/verdict"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/proofpool"
 	"github.com/wilhaven/qcmesh/internal/protocol/recovery"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
@@ -34,6 +35,7 @@ type disputer struct {
 	readiness readiness
 	records   *RecordStore
 	resolver  *Resolver
+	proofs    *proofpool.Pool
 	table     disputeTable
 	// lastActive describes nothing in an active node. After a salvage, it has only successors.
 	lastActive lastActive
@@ -103,9 +105,10 @@ func (p *disputer) joinAndDispute(epoch *registry.Epoch, key storage.Key, stored
 
 // mayDispute reports whether this owner, which has just copied a mark with sets into stored, cannot have endorsed it.
 // other has the mark's digest, and the members that stored had with another digest before that.
+// An unlogged proof only makes this owner hold, but it ends its endorsements as finally as a refusal. The mark is void once the proof is logged.
 func (p *disputer) mayDispute(epoch *registry.Epoch, key storage.Key, sets []bitset.Set, stored *record.Record, other record.StatementSet) bool {
 	if p.host.Active {
-		return p.readiness.isServing() && isRefused(p.host.Registry, epoch, key.Round, sets, stored.GetConflicting())
+		return p.readiness.isServing() && isRefused(p.host.Registry, epoch, key.Round, sets, stored.GetConflicting()|p.proofs.GetProven(epoch))
 	}
 	if p.lastActive.size == 0 {
 		return false

@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"bytes"
 	"slices"
 
+	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/lineage"
@@ -10,6 +12,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/proofpool"
 	"github.com/wilhaven/qcmesh/internal/protocol/recovery"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
@@ -20,14 +23,23 @@ const maxRetainedRecordCount = 1 << 17
 // maxSuccessorCount bounds lastActive.successors. After more starts, a recovery renews no dispute.
 const maxSuccessorCount = 64
 
-const lastActiveVersion = 1
+// maxProvenSignerCount bounds lastActive.provenSigners, which each start stores.
+const maxProvenSignerCount = 1 << 12
 
-var lastActiveKey = storage.Key{Space: host.SpaceReplica, Round: 8}
+const lastActiveVersion, provenSignersVersion = 1, 1
+
+var (
+	lastActiveKey    = storage.Key{Space: host.SpaceReplica, Round: 8}
+	provenSignersKey = storage.Key{Space: host.SpaceReplica, Round: 65}
+)
 
 // lastActive describes, during a recovery, the state in which the last active incarnation left this disk.
 type lastActive struct {
 	host     *host.Host
 	recovery *recovery.Recovery
+	proofs   *proofpool.Pool
+	// provenSigners had a verified proof that was not in the registry log. They are sorted.
+	provenSigners []certificate.PublicKey
 	// These describe the registry log.
 	size                     uint64
 	evidenceCount, edgeCount int
@@ -56,10 +68,22 @@ func (s *storedLastActive) Code(c *codec.Coder) {
 	codec.Slice(c, &s.successors, (*quorum.Incarnation).Code)
 }
 
+// storedProvenSigners has lastActive.provenSigners. One with another incarnation is left from an earlier recovery.
+type storedProvenSigners struct {
+	incarnation quorum.Incarnation
+	signers     []certificate.PublicKey
+}
+
+func (s *storedProvenSigners) Code(c *codec.Coder) {
+	codec.Version(c, provenSignersVersion)
+	codec.Uint64(c, &s.incarnation)
+	codec.Slice(c, &s.signers, func(signer *certificate.PublicKey, c *codec.Coder) { c.Array(signer[:]) })
+}
+
 // reset forgets everything, and describes a registry log with size entries and evidenceCount proofs.
 func (a *lastActive) reset(size uint64, evidenceCount int) {
 	*a = lastActive{
-		host: a.host, recovery: a.recovery, size: size, evidenceCount: evidenceCount,
+		host: a.host, recovery: a.recovery, proofs: a.proofs, size: size, evidenceCount: evidenceCount,
 		relations: make(map[uint32]*lineage.Relations), signers: make(map[storage.Key][]record.StatementSet),
 	}
 }
@@ -70,11 +94,20 @@ func (a *lastActive) capture() {
 	state.Seals.StartTracking()
 	a.reset(state.Size(), len(state.Signers.ListEvidence()))
 	a.edgeCount, a.undoLog.logSize = state.Lineage().EdgeCount(), state.Size()
+	for _, proof := range a.proofs.ListVerifiedProofs(maxProvenSignerCount) {
+		a.provenSigners = append(a.provenSigners, proof.PublicKey)
+	}
+	slices.SortFunc(a.provenSigners, comparePublicKeys)
 }
+
+func comparePublicKeys(a, b certificate.PublicKey) int { return bytes.Compare(a[:], b[:]) }
 
 // saveSuccessor adds successor. Every start calls it, so one that follows a salvage erases the stored value.
 func (a *lastActive) saveSuccessor(successor quorum.Incarnation) {
 	a.successors = append(a.successors[max(0, len(a.successors)-maxSuccessorCount+1):], successor)
+	if len(a.provenSigners) > 0 {
+		a.host.PutUnreported(provenSignersKey, 0, &storedProvenSigners{a.recovery.GetProgress().Incarnation, a.provenSigners})
+	}
 	a.host.PutUnreported(lastActiveKey, 0, &storedLastActive{
 		incarnation: a.recovery.GetProgress().Incarnation, checkpoint: a.host.Registry.CheckpointAt(a.size),
 		evidenceCount: a.evidenceCount, successors: a.successors,
@@ -93,6 +126,9 @@ func (a *lastActive) load() {
 	if size := stored.checkpoint.Size; size > 0 && size <= h.Registry.Size() && h.Registry.CheckpointAt(size) == stored.checkpoint {
 		a.reset(size, stored.evidenceCount)
 		a.successors = stored.successors
+		if proven := new(storedProvenSigners); h.Load(provenSignersKey, proven) && proven.incarnation == stored.incarnation {
+			a.provenSigners = proven.signers
+		}
 		a.loadUndoLog()
 	}
 }
@@ -125,6 +161,11 @@ func (a *lastActive) retainSigners(key storage.Key, stored *record.Record) {
 // incarnation's last writes, but those endorse nothing that it already refused. What a recovery copies gives no such proof.
 func (a *lastActive) wasRefused(epoch *registry.Epoch, round uint64, sets []bitset.Set, conflicting bitset.Set) bool {
 	state := a.host.Registry
+	for index := range epoch.Members {
+		if _, isProven := slices.BinarySearchFunc(a.provenSigners, epoch.Members[index].PublicKey, comparePublicKeys); isProven {
+			conflicting |= bitset.Only(index)
+		}
+	}
 	if isRefusedNow := isRefused(state, epoch, round, sets, conflicting); !isRefusedNow || epoch.Version <= a.size {
 		return isRefusedNow
 	}

@@ -23,6 +23,9 @@ func init() {
 		mutant{"void: a dispute on parents that a recovery has copied", []edit{
 			{"model/lineage/edgeprefix.go", "int(next) <= edgeCount", "true"},
 		}},
+		mutant{"void: a dispute on an unlogged proof that a recovery has copied", []edit{
+			{"protocol/replica/lastactive.go", "; isProven {", "; isProven || a.proofs.GetProven(epoch).Has(index) {"},
+		}},
 		mutant{"void: a dispute of an abandoned disk", []edit{
 			{"protocol/replica/dispute.go", "!p.recovery.IsKnownStale() && p.lastActive.hasOnlyOwnSuccessors()", "true"},
 		}},
@@ -31,6 +34,14 @@ func init() {
 		}},
 		mutant{"void: a dispute after a salvage during a recovery", []edit{
 			{"protocol/replica/replica.go", "case h.Store.GetOrigin() != storage.OriginFormatted:", "case h.Store.GetOrigin() != storage.OriginFormatted && disk.WasActive:"},
+		}},
+	)
+	progressMutants = append(progressMutants,
+		mutant{"void: no dispute on an unlogged proof", []edit{
+			{"protocol/replica/dispute.go", "|p.proofs.GetProven(epoch)", ""},
+		}},
+		mutant{"void: a recovery that forgets the unlogged proofs of its disk", []edit{
+			{"protocol/replica/lastactive.go", "ListVerifiedProofs(maxProvenSignerCount)", "ListVerifiedProofs(0)"},
 		}},
 	)
 }
