@@ -391,6 +391,7 @@ Decisions:
 
 Bugs:
 
+- [`registry verify` passed a rollback, and omitted inherited revocations](bugs/comparison-passes-rollbacks.md)
 - [Revocations did not reach running clients, and a missing file made receipts valid](bugs/revocation-file-not-applied.md)
 - [An interrupted revocation made real receipts invalid](bugs/interrupted-revocation-dates-removal.md)
 - [Votes from both sides of a quarantine formed a receipt](bugs/receipt-across-a-quarantine.md)

@@ -39,7 +39,7 @@ func newRegistryExportCommand(global *globalOptions) *cobra.Command {
 			return err
 		})
 		if errors.Is(err, backup.ErrLogDiverges) {
-			return fmt.Errorf("%w in %s, which is unchanged; keep it, export to another path, and pass both files to `qcmesh registry verify`", err, *path)
+			return fmt.Errorf("%w in %s, which is unchanged; keep it, export to another path, and pass both files, the older one first, to `qcmesh registry verify`", err, *path)
 		}
 		if err != nil || isStandardOutput(*path) {
 			return err

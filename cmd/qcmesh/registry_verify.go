@@ -36,8 +36,8 @@ type verifiedLog struct {
 
 func newRegistryVerifyCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "verify FILE [FILE]",
-		Short: "Check an export offline and list its committees' changes, or compare two; the exit status is 1 if one is invalid or they fork",
+		Use:   "verify FILE [NEWER_FILE]",
+		Short: "Check an export offline and list its committees' changes, or compare two; the exit status is 1 if one is invalid, or the newer one forks or has lost a fact",
 		Args:  cobra.RangeArgs(1, 2),
 	}
 	committee := command.Flags().String("committee", "", "list only this committee's changes")
@@ -143,7 +143,7 @@ func (r *registryReport) printText(w io.Writer) {
 	}
 	if r.Comparison != nil {
 		for _, fact := range r.Comparison.LostFacts {
-			fmt.Fprintf(w, "Lost in the restore: %s\n", fact)
+			fmt.Fprintf(w, "Lost in the %s: %s\n", r.Comparison.Relation, fact)
 		}
 	}
 	fmt.Fprintln(w, summaries.String()+escapeControlCharacters(r.Message))

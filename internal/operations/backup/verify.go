@@ -121,11 +121,9 @@ func (r *Report) addBackup(b *Backup) {
 			LogFile: manifest.Logs[index], CommitteeCount: len(state.Epochs.ListCommittees()), EpochCount: state.Epochs.CountRegisteredEpochs(),
 			ProofCount: len(state.Signers.ListEvidence()), RevocationCount: len(state.Identities.ListRevoked()),
 		}
+		summary.RevocationCount += history.CountRevokedIDs()
 		for _, event := range history.Events {
-			switch event.Kind {
-			case registryexport.EventRevocation:
-				summary.RevocationCount++
-			case registryexport.EventForgedUpdate:
+			if event.Kind == registryexport.EventForgedUpdate {
 				r.addProblem("%s: entry %d: %s", summary.Name, event.RegistrySize-1, event.Message)
 			}
 		}

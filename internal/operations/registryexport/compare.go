@@ -14,10 +14,12 @@ import (
 type Relation string
 
 const (
-	// RelationConsistent means that one log is a prefix of the other, or that they are equal.
+	// RelationConsistent means that the newer log starts with all entries of the older one.
 	RelationConsistent Relation = "consistent"
-	// RelationRestore means that the logs diverge, and that one then has a restore of the registry group which is later than the other's.
+	// RelationRestore means that the logs diverge, and that the newer one then has a later restore of the registry group.
 	RelationRestore Relation = "restore"
+	// RelationRollback means that the newer log is a proper prefix of the older one, or was abandoned by a restore in it.
+	RelationRollback Relation = "rollback"
 	// RelationFork means that the logs diverge without such a restore.
 	RelationFork Relation = "fork"
 )
@@ -28,44 +30,43 @@ type Comparison struct {
 	// CommonSize is the number of entries that both logs start with.
 	CommonSize uint64 `json:"commonSize,string"`
 	Message    string `json:"message"`
-	// LostFacts describes what a restore has failed to carry over from the abandoned log. The authority can
+	// LostFacts describes what the newer log lacks after a restore or a rollback. The authority can
 	// sign a restore at will, so one that loses facts is no better than a fork.
 	LostFacts []string `json:"lostFacts"`
 }
 
-// IsExplained reports whether an honest operator can have produced both logs without losing a fact.
-func (c *Comparison) IsExplained() bool { return c.Relation != RelationFork && len(c.LostFacts) == 0 }
+// IsExplained reports whether an honest operator can have produced the newer log from the older one without losing a fact.
+func (c *Comparison) IsExplained() bool {
+	return c.Relation == RelationConsistent || c.Relation == RelationRestore && len(c.LostFacts) == 0
+}
 
-// Compare relates two logs, and refers to them by names. It fails if they belong to different meshes.
+// Compare relates two logs, the older one first, and refers to them by names. It fails if they belong to different meshes.
 func Compare(logs [2]*History, names [2]string) (*Comparison, error) {
-	first, second := logs[0].State, logs[1].State
+	older, newer := logs[0].State, logs[1].State
 	if logs[0].GetGenesisHash() != logs[1].GetGenesisHash() {
 		return nil, fmt.Errorf("%s and %s are from different meshes: their genesis hashes are %x and %x", names[0], names[1], logs[0].GetGenesisHash(), logs[1].GetGenesisHash())
 	}
-	shorterSize := min(first.Size(), second.Size())
-	c := &Comparison{LostFacts: []string{}, CommonSize: uint64(sort.Search(int(shorterSize), func(index int) bool {
-		return first.CheckpointAt(uint64(index)+1) != second.CheckpointAt(uint64(index)+1)
+	c := &Comparison{LostFacts: []string{}, CommonSize: uint64(sort.Search(int(min(older.Size(), newer.Size())), func(index int) bool {
+		return older.CheckpointAt(uint64(index)+1) != newer.CheckpointAt(uint64(index)+1)
 	}))}
-	if c.CommonSize == shorterSize {
-		if first.Size() > second.Size() {
-			slices.Reverse(names[:])
-		}
-		c.Relation = RelationConsistent
-		c.Message = fmt.Sprintf("%s has all %d entries of %s, and %d more", names[1], shorterSize, names[0], max(first.Size(), second.Size())-shorterSize)
-		return c, nil
-	}
 	// A restore in the common prefix gives both logs the same ID, so a higher one follows the divergence.
-	restoreIDs := []uint64{first.Groups.GetRestoreID(topology.RegistryGroup), second.Groups.GetRestoreID(topology.RegistryGroup)}
-	if restoreIDs[0] == restoreIDs[1] {
+	olderRestoreID, newerRestoreID := older.Groups.GetRestoreID(topology.RegistryGroup), newer.Groups.GetRestoreID(topology.RegistryGroup)
+	switch lostEntryCount := older.Size() - c.CommonSize; {
+	case lostEntryCount == 0:
+		c.Relation = RelationConsistent
+		c.Message = fmt.Sprintf("%s has all %d entries of %s, and %d more", names[1], c.CommonSize, names[0], newer.Size()-c.CommonSize)
+	case newer.Size() == c.CommonSize || newerRestoreID < olderRestoreID:
+		c.Relation, c.LostFacts = RelationRollback, listLostFacts(logs[0], newer, c.CommonSize)
+		c.Message = fmt.Sprintf("%s lacks the last %d entries of %s, and has no later restore of group 0; keep both files, and check that the older export is the first argument",
+			names[1], lostEntryCount, names[0])
+	case newerRestoreID == olderRestoreID:
 		c.Relation = RelationFork
 		c.Message = fmt.Sprintf("%s and %s differ after %d entries, and neither has a later restore of group 0; keep both files", names[0], names[1], c.CommonSize)
-		return c, nil
+	default:
+		c.Relation, c.LostFacts = RelationRestore, listLostFacts(logs[0], newer, c.CommonSize)
+		c.Message = fmt.Sprintf("%s continues after %d entries with a restore of group 0 (%s), which abandoned the last %d entries of %s and lost %d of their facts",
+			names[1], c.CommonSize, describeRestore(newerRestoreID), lostEntryCount, names[0], len(c.LostFacts))
 	}
-	continued := slices.Index(restoreIDs, slices.Max(restoreIDs))
-	abandoned := logs[1-continued]
-	c.Relation, c.LostFacts = RelationRestore, listLostFacts(abandoned, logs[continued].State, c.CommonSize)
-	c.Message = fmt.Sprintf("%s continues after %d entries with a restore of group 0 (%s), which abandoned the last %d entries of %s and lost %d of their facts",
-		names[continued], c.CommonSize, describeRestore(restoreIDs[continued]), abandoned.State.Size()-c.CommonSize, names[1-continued], len(c.LostFacts))
 	return c, nil
 }
 
@@ -82,19 +83,18 @@ func (c *factComparison) addLostFact(format string, arguments ...any) {
 // listLostFacts omits prunes and placements, which a restore need not repeat, and which allow no acceptance.
 func listLostFacts(abandoned *History, continued *registry.State, commonSize uint64) []string {
 	c := factComparison{abandoned: abandoned.State, continued: continued, lostFacts: []string{}}
+	isCompared := map[*registry.Epoch]bool{}
 	for _, name := range c.abandoned.Epochs.ListCommittees() {
 		for _, registered := range abandoned.committees[name].registrations {
 			if registered.registrySize > commonSize {
 				c.compareEpoch(name, registered.epoch)
+				isCompared[c.abandoned.FindEpoch(name, registered.epoch)] = true
 			}
 		}
 	}
-	for _, seal := range abandoned.seals {
-		if seal.registrySize <= commonSize {
-			continue
-		}
-		if epoch := continued.FindEpoch(seal.Committee, seal.Epoch); epoch != nil && !epoch.IsSealed(seal.ThroughRound) {
-			c.addLostFact("the seal of committee %q epoch %d is missing", seal.Committee, seal.Epoch)
+	for id, placement := range continued.Epochs.GetPlacements(0) {
+		if lost := c.abandoned.FindEpoch(placement.Committee, placement.Epoch); lost != nil && !isCompared[lost] {
+			c.compareClosedRounds(lost, continued.FindEpochByID(id))
 		}
 	}
 	for node := range lineage.Node(c.abandoned.Lineage().NodeCount()) {
@@ -142,6 +142,18 @@ func (c *factComparison) compareEpoch(name string, number uint64) {
 		c.addLostFact("committee %q epoch %d has other members or another threshold", name, number)
 	case !kept.IsSealed(registry.AllRounds):
 		c.addLostFact("committee %q epoch %d is registered again, and not sealed", name, number)
+	}
+}
+
+// compareClosedRounds compares the states of an epoch of the common prefix, so it covers seals of any origin, such as a restore.
+func (c *factComparison) compareClosedRounds(lost, kept *registry.Epoch) {
+	if round, isSealed := lost.GetLastSealedRound(); isSealed && !kept.IsSealed(round) {
+		c.addLostFact("the seal of committee %q epoch %d is missing", kept.Name, kept.Number)
+	}
+	for _, group := range lost.RestoredGroups {
+		if !slices.Contains(kept.RestoredGroups, group) && !kept.IsPruned(registry.AllRounds) {
+			c.addLostFact("the restore of group %d, which may have lost records of committee %q epoch %d, is missing", group, kept.Name, kept.Number)
+		}
 	}
 }
 

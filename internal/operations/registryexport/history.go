@@ -1,9 +1,12 @@
 package registryexport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/authority"
@@ -42,17 +45,11 @@ type History struct {
 	Events  []Event
 
 	committees map[string]*committeeHistory
-	seals      []loggedSeal
 	// restoreIDs and isRevoked have what Events already lists. An update may repeat a pending fact.
 	restoreIDs map[topology.GroupID]uint64
 	isRevoked  map[string]bool
 	// evidenceCount and authorityGeneration are the State's values as of the last event.
 	evidenceCount, authorityGeneration int
-}
-
-type loggedSeal struct {
-	registry.Range
-	registrySize uint64
 }
 
 // Replayer replays export files.
@@ -85,6 +82,7 @@ func (p Replayer) replaySource(ctx context.Context, path string, readSource func
 		}
 		h.State = registry.NewState(h.Genesis)
 		visit(h)
+		defer h.addInheritedRevocations()
 		return r.readEntries(func(entry []byte) error {
 			if err := h.State.AppendAndReport(entry, h.addUpdate); err != nil {
 				return err
@@ -104,6 +102,9 @@ func (p Replayer) replaySource(ctx context.Context, path string, readSource func
 // GetGenesisHash returns the hash that identifies the mesh.
 func (h *History) GetGenesisHash() [32]byte { return h.State.CheckpointAt(0).Head }
 
+// CountRevokedIDs returns the number of lineage IDs that a revocation names.
+func (h *History) CountRevokedIDs() int { return len(h.isRevoked) }
+
 func (h *History) addEvent(kind EventKind, format string, arguments ...any) {
 	h.Events = append(h.Events, Event{RegistrySize: h.State.Size(), Kind: kind, Message: fmt.Sprintf(format, arguments...)})
 }
@@ -121,9 +122,6 @@ func (h *History) addUpdate(facts *registry.Update, err error) {
 	}
 	for index := range facts.Committees {
 		h.addEpoch(&facts.Committees[index])
-	}
-	for _, seal := range facts.Seals {
-		h.seals = append(h.seals, loggedSeal{seal, h.State.Size()})
 	}
 	for _, id := range facts.RevokedSigners {
 		if !h.isRevoked[id] {
@@ -145,6 +143,27 @@ func (h *History) addEvidence() {
 		id, _ := h.State.Signers.FindSignerID(proof.PublicKey)
 		h.addEvent(EventEvidence, "%q (%s) signed two digests for %s", id, proof.PublicKey, proof.Key)
 	}
+}
+
+// addInheritedRevocations names the signers that are revoked through an ancestor, which a later lineage line may have given them.
+func (h *History) addInheritedRevocations() {
+	graph, signersByRevocation := h.State.Lineage(), map[registry.LineageRevocation][]string{}
+	var revocations []registry.LineageRevocation
+	for node, revocation := range h.State.Signers.GetLineageRevocations(0) {
+		if revocation.Cause == node {
+			continue
+		}
+		key := registry.LineageRevocation{LogSize: revocation.LogSize, Cause: revocation.Cause}
+		if signersByRevocation[key] == nil {
+			revocations = append(revocations, key)
+		}
+		signersByRevocation[key] = append(signersByRevocation[key], graph.GetID(node))
+	}
+	for _, revocation := range revocations {
+		message := fmt.Sprintf("signers that are revoked as descendants of %q: %s", graph.GetID(revocation.Cause), strings.Join(signersByRevocation[revocation], ", "))
+		h.Events = append(h.Events, Event{RegistrySize: revocation.LogSize, Kind: EventRevocation, Message: message})
+	}
+	slices.SortStableFunc(h.Events, func(a, b Event) int { return cmp.Compare(a.RegistrySize, b.RegistrySize) })
 }
 
 // describeRestore includes the time that a restore ID normally is, by the operator's clock.

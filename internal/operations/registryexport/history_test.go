@@ -59,6 +59,7 @@ func TestCompareTellsARestoreFromAFork(t *testing.T) {
 		return func(log *registrytest.Log) { log.Apply(updates...) }
 	}
 	const consistent, restore, fork = registryexport.RelationConsistent, registryexport.RelationRestore, registryexport.RelationFork
+	const rollback = registryexport.RelationRollback
 	second, other, replayed, restored := newEpoch(2, 2, "a", "b"), newEpoch(2, 1, "d"), newEpoch(2, 2, "a", "b"), applyUpdates(newRestore(9))
 	replayed.Committees[0].Restored = true
 	withKey := func(name string) *registry.Update {
@@ -72,6 +73,7 @@ func TestCompareTellsARestoreFromAFork(t *testing.T) {
 	}{
 		{"equal", applyUpdates(), applyUpdates(), consistent, ""},
 		{"prefix", applyUpdates(), applyUpdates(second, newRestore(9)), consistent, ""},
+		{"shorter log", applyUpdates(&registry.Update{RevokedSigners: []string{"a"}}), applyUpdates(), rollback, `the revocation of "a" is missing`},
 		{"two definitions", applyUpdates(second), applyUpdates(other), fork, ""},
 		{"one restore ID in both", applyUpdates(second, newRestore(9)), applyUpdates(other, newRestore(9)), fork, ""},
 		{"restore of another group", applyUpdates(second), applyUpdates(&registry.Update{GroupCount: 2, Restores: []registry.Restore{{ID: 9, Group: 1}}}), fork, ""},
@@ -96,28 +98,58 @@ func TestCompareTellsARestoreFromAFork(t *testing.T) {
 			c.first(first)
 			c.second(second)
 			a, b := replayLog(t, first), replayLog(t, second)
-			for _, logs := range [][2]*registryexport.History{{a, b}, {b, a}} {
-				comparison, err := registryexport.Compare(logs, [2]string{"first", "second"})
-				require.NoError(t, err)
-				require.Equal(t, "relation", comparison.Relation, c.expectedRelation)
-				require.Equal(t, "commonSize", comparison.CommonSize, 3)
-				require.Equal(t, "IsExplained", comparison.IsExplained(), c.expectedRelation != fork && c.expectedLoss == "")
-				if c.expectedLoss != "" && (len(comparison.LostFacts) != 1 || !strings.Contains(comparison.LostFacts[0], c.expectedLoss)) {
-					t.Errorf("lost facts are %q, expected only %q", comparison.LostFacts, c.expectedLoss)
-				}
+			comparison, err := registryexport.Compare([2]*registryexport.History{a, b}, [2]string{"first", "second"})
+			require.NoError(t, err)
+			require.Equal(t, "relation", comparison.Relation, c.expectedRelation)
+			require.Equal(t, "commonSize", comparison.CommonSize, 3)
+			require.Equal(t, "IsExplained", comparison.IsExplained(), c.expectedRelation != fork && c.expectedRelation != rollback && c.expectedLoss == "")
+			if c.expectedLoss != "" && (len(comparison.LostFacts) != 1 || !strings.Contains(comparison.LostFacts[0], c.expectedLoss)) {
+				t.Errorf("lost facts are %q, expected only %q", comparison.LostFacts, c.expectedLoss)
 			}
+
+			reversed, err := registryexport.Compare([2]*registryexport.History{b, a}, [2]string{"second", "first"})
+			require.NoError(t, err)
+			require.Equal(t, "reversed commonSize", reversed.CommonSize, 3)
+			require.Equal(t, "reversed relation is a fork", reversed.Relation == fork, c.expectedRelation == fork)
+			require.Equal(t, "reversed IsExplained", reversed.IsExplained(), c.expectedRelation == rollback || a.State.Checkpoint() == b.State.Checkpoint())
 		})
 	}
 }
 
 func TestRestoreMustKeepTheSealsOfOtherGroups(t *testing.T) {
-	abandoned, continued, onGroup1 := newLog(t), newLog(t), newEpoch(2, 1, "a")
-	onGroup1.GroupCount, onGroup1.Drains = 2, append(onGroup1.Drains, 0)
-	abandoned.Apply(onGroup1, newSeal(2))
-	continued.Apply(onGroup1, newRestore(9))
-	comparison, err := registryexport.Compare([2]*registryexport.History{replayLog(t, abandoned), replayLog(t, continued)}, [2]string{})
-	require.NoError(t, err)
-	require.Equal(t, "lost facts", comparison.LostFacts, []string{`the seal of committee "eur" epoch 2 is missing`})
+	const lostSeal = `the seal of committee "eur" epoch 2 is missing`
+	const lostRestore = `the restore of group 1, which may have lost records of committee "eur" epoch 2, is missing`
+	restoreOfGroup1 := &registry.Update{Restores: []registry.Restore{{ID: 8, Group: 1}}}
+	for name, c := range map[string]struct {
+		abandoned, replayed *registry.Update
+		expected            []string
+	}{
+		"seal":                       {newSeal(2), newSeal(1), []string{lostSeal}},
+		"restore":                    {restoreOfGroup1, newSeal(1), []string{lostSeal, lostRestore}},
+		"seal in place of a restore": {restoreOfGroup1, newSeal(2), []string{lostRestore}},
+		"later restore":              {restoreOfGroup1, &registry.Update{Restores: []registry.Restore{{ID: 9, Group: 1}}}, []string{}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			abandoned, continued, onGroup1 := newLog(t), newLog(t), newEpoch(2, 1, "a")
+			onGroup1.GroupCount, onGroup1.Drains = 2, append(onGroup1.Drains, 0)
+			abandoned.Apply(onGroup1, c.abandoned)
+			continued.Apply(onGroup1, c.replayed, newRestore(9))
+			comparison, err := registryexport.Compare([2]*registryexport.History{replayLog(t, abandoned), replayLog(t, continued)}, [2]string{})
+			require.NoError(t, err)
+			require.Equal(t, "lost facts", comparison.LostFacts, c.expected)
+		})
+	}
+}
+
+func TestInheritedRevocationsAreListedAtTheirEntry(t *testing.T) {
+	log := newLog(t)
+	log.Apply(newParent("b", "a"), &registry.Update{RevokedSigners: []string{"a"}}, newParent("c", "b"), &registry.Update{RevokedSigners: []string{"d"}})
+	require.Equal(t, "events", formatEach(replayLog(t, log).Events), []string{
+		`{3 revocation the authority revoked "a" and its descendants}`,
+		`{3 revocation signers that are revoked as descendants of "a": b}`,
+		`{4 revocation signers that are revoked as descendants of "a": c}`,
+		`{5 revocation the authority revoked "d" and its descendants}`,
+	})
 }
 
 func TestCompareRejectsTwoMeshes(t *testing.T) {
