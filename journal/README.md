@@ -239,6 +239,7 @@ Bugs:
 - [A repair left two owners with different records](bugs/repair-loses-void-mark.md)
 - [Smaller faults in the reports for risk staff](bugs/reports-for-risk-staff.md)
 - [One restart made a minority's mark permanent](bugs/restart-keeps-minority-mark.md)
+- [A salvaged record could name an honest client as a forger](bugs/salvaged-record-names-honest-client.md)
 - [A key was accepted after a refusal as sealed](bugs/sealed-then-accepted.md)
 - [A second proof turned an answer into `NO_MAJORITY`](bugs/second-proof-extends-evidence-wait.md)
 - [`seen-log.json` stopped an auditor's exposure without saying how to continue](bugs/seen-log-stops-exposure.md)

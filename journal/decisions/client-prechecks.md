@@ -74,7 +74,7 @@ A liar could name another mesh with the same signers, so the request carries the
 
 **Disk space.** An owner checks a random 1 in 64 of the requests that it could skip, and for 24 hours all requests of an identity that has sent an invalid signature as prechecked. It stores that list, which a restart
 once cleared. An identity thus stores 64 forged records per owner and day on average, and over 1,500 with a probability below 10^-10. A sampled certificate is still stored as unverified, so that all owners have one fingerprint.
-The time is finite because an unverified orphan whose epoch ID goes to another epoch counts as forged, and names an honest client.
+The time is finite because an unverified orphan whose epoch ID goes to another epoch counts as forged, and named an honest client [until that was fixed](../bugs/salvaged-record-names-honest-client.md).
 
 **Early votes.** A recovering owner votes at once only above each epoch's highest stored round. A review found that one forgery at round 2^64 - 1 ended that for the epoch, so that two further failures held its new keys.
 Peers list up to eight such rounds separately, but a forger can send more. So an owner also samples any round that is more than 64 per stripe above one that it has checked. The effect remains for that many rounds: removing it needs the highest *authentic* round, and the index had no predecessor search. [A later change](authentic-round-bounds.md) added one, and removed that sampling rule.

@@ -9,8 +9,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-// ForgerDuration is how long all requests of a caught identity are checked. It is finite because an
-// honest client is caught too if a salvaged record of it ends up under another epoch's ID.
+// ForgerDuration is how long all requests of a caught identity are checked.
 const ForgerDuration = 24 * time.Hour
 
 const forgerVersion = 1

@@ -10,6 +10,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/signature"
 	"github.com/wilhaven/qcmesh/internal/storage"
@@ -20,6 +21,8 @@ const (
 	SampleDivisor = 64
 	// DatingInterval is how far an epoch's last verified mark may precede its last unverified one. Retention dates epochs by verified marks.
 	DatingInterval = time.Minute
+	// restoreClockTolerance is how far the clock that chose a restore's ID may be behind the owners'.
+	restoreClockTolerance = time.Hour
 )
 
 // Treatment is what an owner does with a request's signatures.
@@ -120,11 +123,18 @@ func (a *Auditor) Authenticate(key storage.Key, stored *record.Stored, verified 
 		if claims[0].Verified == set.Members {
 			return true
 		}
-		if CheckClaims(a.verifier, a.mesh, claims); !claims[0].IsAuthentic {
+		if CheckClaims(a.verifier, a.mesh, claims); !claims[0].IsAuthentic && a.followsRestore(&stored.Record.Marks[0]) {
 			a.ReportForgery(stored.Record.Marks[0].Client, certificate.Key{Committee: epoch.Name, Epoch: epoch.Number, Round: key.Round})
 		}
 		return claims[0].IsAuthentic
 	})
+}
+
+// followsRestore reports whether mark is later than the last restore of the registry group. That restore may have given the
+// epoch ID of an earlier, salvaged record to another epoch, under which an honest client's signatures are invalid.
+func (a *Auditor) followsRestore(mark *record.Mark) bool {
+	restoreID := a.host.Registry.Groups.GetRestoreID(topology.RegistryGroup) // in Unix nanoseconds
+	return restoreID == 0 || mark.UnixMilli > restoreID/uint64(time.Millisecond)+uint64(restoreClockTolerance.Milliseconds())
 }
 
 // IsForgery reports whether value, which a store has for round of epoch, is an unverified record with an invalid signature.

@@ -399,6 +399,24 @@ func TestEveryOwnerHasAVerifiedMarkOfEachMinute(t *testing.T) {
 	})
 }
 
+// Retention counts an unverified record as a use of its epoch.
+func TestForgeryIsNoUseOfAnEpochWithoutARecentAcceptance(t *testing.T) {
+	runScenarioSeeds(t, 5, 1, 1, func(s *scenario) {
+		s.dateEpoch()
+		s.runFor(precheck.DatingInterval)
+		forgery := forgeSubmission(certificateX)
+		for range 3 {
+			forgery = s.moveToUnusedRound(forgery)
+			s.submitPrecheckedAt(forgery, s.nodes...)
+			for _, n := range s.nodes {
+				if !s.loadStored(n, forgery.key).IsEmpty() {
+					reportViolation("retention", "%s has stored %s a minute after the epoch's last acceptance", n.id, forgery)
+				}
+			}
+		}
+	})
+}
+
 func TestOwnerTakesAPeersVerifiedRecordInPlaceOfItsUnverifiedOne(t *testing.T) {
 	runScenario(t, 5, 1, func(s *scenario) {
 		copies := s.dropPackets(hasType[*wire.FetchReply])
