@@ -619,6 +619,7 @@ Decisions:
 - [Commits that share no sector](decisions/commit-journal.md)
 - [Committing a slow log directly](decisions/direct-commit.md)
 - [A commit thread outside Go's scheduler](decisions/commit-thread.md)
+- [Telling a journal from its copy](decisions/journal-identity.md)
 - [Telling damage from a torn write](decisions/journal-units.md)
 - [An interval between reads](decisions/read-interval.md)
 - [The tail with prechecks, and 60 verifiers on one machine](decisions/tail-latency.md)
@@ -637,6 +638,7 @@ Decisions:
 Bugs:
 
 - [A commit's checks preceded its write, and one of its errors was dropped](bugs/commit-checks-preceded-the-write.md)
+- [A copied journal passed for the original](bugs/copied-journal-passed-for-the-original.md)
 - [Damage at the end of a journal passed for a torn write](bugs/journal-damage-passed-for-a-torn-write.md)
 - [`status` hid full anchor volumes](bugs/status-hides-full-anchor-volume.md)
 - [Nodes acknowledged writes to deleted files](bugs/commits-to-deleted-files.md)

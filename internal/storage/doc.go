@@ -21,8 +21,8 @@
 //	FILE.CORRUPT   an empty marker that makes the next Open salvage the segment or run FILE
 //	CORRUPT        the same for all files
 //
-// The journal directory has RANDOM.journal, which is renamed by Open, Close and each checkpoint. A
-// journal that does not match the log stays beside a new one until ReleaseJournal.
+// The journal directory has NAME.journal, which is renamed by Open, Close and each checkpoint. NAME is the time of
+// that in milliseconds (44 bits), and 20 random bits. A journal that does not match the log stays beside a new one until ReleaseJournal.
 //
 // Integers are little-endian and checksums are CRC-32C. A block is a payload followed by its
 // checksum XOR a hash of the file's random salt and the block's offset, so it verifies nowhere else.
@@ -61,7 +61,7 @@
 // The offset in both checksums is that of the first copy, and the labels are the sequence number.
 //
 //	length | sequence | previous version | version | base version |
-//	segment salt | findings | birth time | file size | records
+//	segment salt | findings | birth time | file size | handle hash | name | write time | is sealed | records
 //
 // A log version is the end of the log and a hash that is chained over all frames. The base is the version
 // in the manifest when the frame was written. Frames go wherever no frame after the base is, so Open
@@ -72,8 +72,8 @@
 // A torn write leaves every unit valid. If two sectors have invalid units, and neither they nor a sector between them has
 // a valid label up to the highest sequence number, they may be the copies of a later frame, and no log matches.
 //
-// Version 1 has no units and no size record: its frames start at the third sector, and fill whole sectors. Open
-// writes a copy in the current format, and renames it over that file.
+// Version 1 has no units and no size record: its frames start at the third sector, fill whole sectors, and have no
+// field after the file size. Open writes a copy in the current format, and renames it over that file.
 //
 // # Runs
 //

@@ -218,6 +218,8 @@ func (f *pooledFile) GetID() committhread.FileID   { return f.id }
 func (f *pooledFile) GetSize() (int64, error)      { return inspectFile(f, File.GetSize) }
 func (f *pooledFile) GetTimes() (FileTimes, error) { return inspectFile(f, File.GetTimes) }
 
+func (f *pooledFile) GetIdentity() (FileIdentity, error) { return inspectFile(f, File.GetIdentity) }
+
 func (f *pooledFile) IsLinkedAt(path string) (bool, error) {
 	return inspectFile(f, func(file File) (bool, error) { return file.IsLinkedAt(path) })
 }

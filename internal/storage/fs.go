@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"hash/fnv"
 	"io"
 	"io/fs"
 	"os"
@@ -58,6 +59,7 @@ type File interface {
 	Truncate(size int64) error
 	GetSize() (int64, error)
 	GetTimes() (FileTimes, error)
+	GetIdentity() (FileIdentity, error)
 	// GetID does no I/O.
 	GetID() committhread.FileID
 	// IsLinkedAt reports whether path refers to this file.
@@ -73,8 +75,7 @@ type File interface {
 
 // FileTimes has a file's timestamps, in nanoseconds since the Unix epoch.
 type FileTimes struct {
-	Birth        int64 // 0 if the file system does not record it.
-	Modification int64
+	Modification, Change int64
 }
 
 // OSFS is the operating system's file system, and the default FS.
@@ -236,29 +237,33 @@ func (f osFile) GetSize() (int64, error) {
 	return info.Size(), nil
 }
 
-func (f osFile) GetTimes() (times FileTimes, err error) {
-	connection, err := f.SyscallConn()
+func (f osFile) GetTimes() (FileTimes, error) {
+	info, err := f.Stat()
 	if err != nil {
 		return FileTimes{}, err
 	}
-	var stat unix.Statx_t
-	if controlErr := connection.Control(func(fd uintptr) {
-		err = unix.Statx(int(fd), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME|unix.STATX_MTIME, &stat)
-	}); controlErr != nil {
-		return FileTimes{}, controlErr
+	status := info.Sys().(*syscall.Stat_t)
+	return FileTimes{status.Mtim.Nano(), status.Ctim.Nano()}, nil
+}
+
+// GetIdentity omits an attribute that the file system lacks, or whose system call a kernel or a seccomp filter denies.
+func (f osFile) GetIdentity() (identity FileIdentity, err error) {
+	connection, err := f.SyscallConn()
+	if err != nil {
+		return identity, err
 	}
-	if err != nil { // An old kernel or a seccomp filter lacks statx.
-		info, err := f.Stat()
-		if err != nil {
-			return FileTimes{}, err
+	err = connection.Control(func(fd uintptr) {
+		var status unix.Statx_t
+		if unix.Statx(int(fd), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &status) == nil && status.Mask&unix.STATX_BTIME != 0 {
+			identity.BirthTime = uint64(time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).UnixNano())
 		}
-		return FileTimes{Modification: info.ModTime().UnixNano()}, nil
-	}
-	if stat.Mask&unix.STATX_BTIME != 0 {
-		times.Birth = time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec)).UnixNano()
-	}
-	times.Modification = time.Unix(stat.Mtime.Sec, int64(stat.Mtime.Nsec)).UnixNano()
-	return times, nil
+		if handle, _, err := unix.NameToHandleAt(int(fd), "", unix.AT_EMPTY_PATH); err == nil {
+			hash := fnv.New64a()
+			hash.Write(handle.Bytes())
+			identity.HandleHash = hash.Sum64()
+		}
+	})
+	return identity, err
 }
 
 func (f osFile) IsLinkedAt(path string) (bool, error) {

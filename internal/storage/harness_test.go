@@ -33,6 +33,7 @@ var smallLimits = limits{
 	initialJournalSize: firstFrameOffset + 16*sectorSize,
 	maxJournalSize:     firstFrameOffset + 20*sectorSize,
 	maxCheckAge:        testTimeout,
+	maxChangeDelay:     testTimeout,
 	minFlushEntryCount: 16,
 	maxFlushEntryCount: 64,
 	maxReplaySize:      64 << 10,

@@ -16,7 +16,8 @@ func convertJournal(directory *storeDirectory, found *foundJournal, findings Fin
 		}
 	}
 	frames = append(frames, *found.newest)
-	frames[len(frames)-1].findings = findings
+	newest := &frames[len(frames)-1]
+	newest.findings, newest.stamp = findings, fileStamp{nameID: found.nameID, isSealed: true}
 	converted, err := createJournal(directory, journalHeader{found.salt, found.owner}, frames, found.size)
 	if err != nil {
 		return nil, err

@@ -21,7 +21,7 @@ func loadSectorJournal(t *testing.T) (*memoryFS, *workload) {
 	require.Equal(t, "format version", decoded.formatVersion, sectorJournalVersion)
 	name := filepath.Join(memoryJournalDirectory, filepath.Base(paths[0]))
 	fileSystem.setFile(name, data)
-	fileSystem.names[name].times.Birth = decoded.newest.birthTime
+	fileSystem.names[name].identity = decoded.newest.stamp.identity
 	return fileSystem, load
 }
 

@@ -24,9 +24,12 @@ type journalFile struct {
 	file      File
 	// names has the file's name twice, or its old and its new name during a rename.
 	names atomic.Pointer[[2]string]
+	// nameID is the journalNameID of the last rename that has ended.
+	nameID atomic.Uint64
 }
 
-func (j *journalFile) getName() string { return j.names.Load()[0] }
+func (j *journalFile) getName() string          { return j.names.Load()[0] }
+func (j *journalFile) getNameID() journalNameID { return journalNameID(j.nameID.Load()) }
 
 // createJournal writes the whole file, so that a commit changes no file metadata. It places frames in their order, in a
 // file of at least minSize bytes. The file is durable, but does not have a journal's name yet.
@@ -45,7 +48,7 @@ func createJournal(directory *storeDirectory, header journalHeader, frames []fra
 }
 
 func (j *journalFile) writeInitialContent(frames []frame, minSize int64) error {
-	times, err := j.file.GetTimes()
+	identity, err := j.file.GetIdentity()
 	if err != nil {
 		return err
 	}
@@ -58,7 +61,7 @@ func (j *journalFile) writeInitialContent(frames []frame, minSize int64) error {
 	content := j.encodePrefix(size)
 	for index := range frames {
 		next := &frames[index]
-		next.birthTime, next.fileSize = times.Birth, size
+		next.stamp.identity, next.fileSize = identity, size
 		content = append(content, j.encodeFrame(nil, next, []extent{{data: next.records}})...)
 	}
 	if err := j.directory.writeAt(j.file, append(content, j.encodeEmptyUnits(fileRange{end, size}, 0)...), 0); err != nil {
@@ -67,26 +70,26 @@ func (j *journalFile) writeInitialContent(frames []frame, minSize int64) error {
 	return j.file.Sync()
 }
 
-// reopenJournal repairs the copies of the header and of the size record, one at a time.
-func reopenJournal(directory *storeDirectory, found *foundJournal) (*journalFile, error) {
-	j := &journalFile{journalHeader: found.journalHeader, directory: directory}
+func reopenJournal(directory *storeDirectory, found *foundJournal) (j *journalFile, err error) {
+	j = &journalFile{journalHeader: found.journalHeader, directory: directory}
 	j.names.Store(&[2]string{found.name, found.name})
-	var err error
-	if j.file, _, err = directory.openFile(found.name, 0); err != nil {
-		return nil, err
-	}
+	j.file, _, err = directory.openFile(found.name, 0)
+	return j, err
+}
+
+// repairPrefix rewrites the invalid copies of the header and of the size record, one at a time.
+func (j *journalFile) repairPrefix(found *foundJournal) error {
 	for _, offset := range found.invalidPrefixOffsets {
-		if err := errors.Join(directory.writeAt(j.file, j.encodePrefix(found.size)[offset:][:sectorSize], offset), j.file.Sync()); err != nil {
-			j.file.Close()
-			return nil, err
+		if err := errors.Join(j.directory.writeAt(j.file, j.encodePrefix(found.size)[offset:][:sectorSize], offset), j.file.Sync()); err != nil {
+			return err
 		}
 	}
-	return j, nil
+	return nil
 }
 
 // rename durably gives the file an unused name, so that no older copy of the directory can overwrite it.
-func (j *journalFile) rename() error {
-	oldName, newName := j.getName(), formatJournalName(rand.Uint64())
+func (j *journalFile) rename(nameID journalNameID) error {
+	oldName, newName := j.getName(), formatJournalName(uint64(nameID))
 	if err := j.checkLink(); err != nil {
 		return err
 	}
@@ -94,6 +97,7 @@ func (j *journalFile) rename() error {
 	err := j.directory.fs.Rename(j.directory.getPath(oldName), j.directory.getPath(newName))
 	if err == nil {
 		j.names.Store(&[2]string{newName, newName})
+		j.nameID.Store(uint64(nameID))
 		err = j.directory.fs.SyncDirectory(j.directory.path)
 	}
 	if errors.Is(err, fs.ErrNotExist) {

@@ -20,7 +20,7 @@ const (
 	// sizeRecordOffset follows the copies of the header, and firstFrameOffset those of the size record.
 	sizeRecordOffset = copyCount * sectorSize
 	firstFrameOffset = sizeRecordOffset + copyCount*sectorSize
-	frameHeaderSize  = 12 * 8
+	frameHeaderSize  = 16 * 8
 	// maxJournalFileSize bounds the memory for reading a journal. A larger one counts as truncated.
 	maxJournalFileSize = 1 << 30
 	// MaxOwnerSize is the length limit of Options.Owner.
@@ -48,7 +48,7 @@ type frame struct {
 	previous, version, base logVersion
 	segmentSalt             uint64
 	findings                Findings
-	birthTime               int64 // Of the journal's file, in nanoseconds; 0 if unknown.
+	stamp                   fileStamp
 	fileSize                int64 // The size up to which the file had durable units before this write.
 	// records end at version.end.
 	records []byte
@@ -134,7 +134,8 @@ func (h journalHeader) encodeFrame(buffer []byte, source *frame, batch []extent)
 	first, second := buffer[:copySize], buffer[copySize:]
 	block := appendFields(second[:0], uint64(recordSize), source.sequence,
 		uint64(source.previous.end), source.previous.hash, uint64(source.version.end), source.version.hash, uint64(source.base.end), source.base.hash,
-		source.segmentSalt, uint64(source.findings), uint64(source.birthTime), uint64(source.fileSize))
+		source.segmentSalt, uint64(source.findings), source.stamp.identity.BirthTime, uint64(source.fileSize),
+		source.stamp.identity.HandleHash, uint64(source.stamp.nameID), uint64(source.stamp.writeTime), encodeFlag(source.stamp.isSealed))
 	for _, records := range batch {
 		block = append(block, records.data...)
 	}
@@ -167,10 +168,16 @@ func (h journalHeader) decodeFrame(layout frameLayout, payload []byte, offset in
 		base:        decoder.readLogVersion(0),
 		segmentSalt: decoder.readField("segment salt", 0, math.MaxUint64),
 		findings:    Findings(decoder.readField("findings", 0, math.MaxUint8)),
-		birthTime:   int64(decoder.readField("birth time", 0, math.MaxUint64)),
+		stamp:       fileStamp{identity: FileIdentity{BirthTime: decoder.readField("birth time", 0, math.MaxUint64)}},
 		fileSize:    int64(decoder.readField("file size", 0, maxPosition)),
 		records:     block[layout.headerSize:][:recordSize],
 		location:    fileRange{start, start + copyCount*copySize},
+	}
+	if stamp := &decoded.stamp; layout == currentFrameLayout {
+		stamp.identity.HandleHash = decoder.readField("handle hash", 0, math.MaxUint64)
+		stamp.nameID = journalNameID(decoder.readField("name", 0, math.MaxUint64))
+		stamp.writeTime = int64(decoder.readField("write time", 0, math.MaxUint64))
+		stamp.isSealed = decoder.readField("is sealed", 0, 1) == 1
 	}
 	return decoded, decoder.err == nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // Findings is a set of reasons not to rely on the journal as proof that the store has all that
@@ -17,7 +18,7 @@ const (
 	JournalMissing Findings = 1 << iota
 	// JournalMismatched means that the log did not end within the journal, that damage may hide the journal's end, or that a second journal was ahead of it.
 	JournalMismatched
-	// JournalCopied means that the journal's file had another birth time than it records, or that there was a second journal.
+	// JournalCopied means that the journal's file had another identity than it records, that another program may have overwritten it, or that there was a second journal.
 	JournalCopied
 	// JournalUpgraded means that the store had an earlier format version, and that Open found no journal of it or of a later state.
 	JournalUpgraded
@@ -42,8 +43,10 @@ func (e *ForeignJournalError) Error() string {
 // foundJournal is a journal that Open has read.
 type foundJournal struct {
 	*journalContent
-	name      string
-	birthTime int64
+	name     string
+	nameID   journalNameID
+	identity FileIdentity
+	times    FileTimes
 }
 
 func (j *foundJournal) isInterim() bool { return j.newest.findings&interimFindings != 0 }
@@ -66,8 +69,9 @@ func (j *foundJournal) isUpgradeBefore(end Position) bool {
 
 // journalSet is the content of the journal directory.
 type journalSet struct {
-	directory *storeDirectory
-	names     []string
+	directory      *storeDirectory
+	names          []string
+	maxChangeDelay time.Duration // That of limits.
 	// readable has the journals with a header and a frame. The preferred one is first.
 	readable []*foundJournal
 
@@ -85,12 +89,12 @@ type journalSet struct {
 }
 
 // readJournals changes no file.
-func readJournals(directory *storeDirectory, owner []byte) (*journalSet, error) {
+func readJournals(directory *storeDirectory, owner []byte, maxChangeDelay time.Duration) (*journalSet, error) {
 	names, err := directory.listJournalNames()
 	if err != nil {
 		return nil, err
 	}
-	set := &journalSet{directory: directory, names: names}
+	set := &journalSet{directory: directory, names: names, maxChangeDelay: maxChangeDelay}
 	for _, name := range names {
 		found, err := readJournal(directory, name)
 		switch {
@@ -129,7 +133,9 @@ func readJournal(directory *storeDirectory, name string) (*foundJournal, error) 
 	}
 	defer file.Close()
 	times, err := file.GetTimes()
-	return &foundJournal{content, name, times.Birth}, err
+	identity, identityErr := file.GetIdentity()
+	nameID, _ := parseSaltedName(name, journalNameFormat)
+	return &foundJournal{content, name, journalNameID(nameID), identity, times}, errors.Join(err, identityErr)
 }
 
 func (d *storeDirectory) listJournalNames() ([]string, error) {
@@ -265,7 +271,7 @@ func (s *journalSet) compareOtherJournals() {
 	if s.current.isInterim() {
 		return // Its findings have kept the others.
 	}
-	if newest.birthTime != s.current.birthTime || len(s.readable) < len(s.names) {
+	if !s.current.isOriginal(s.maxChangeDelay) || len(s.readable) < len(s.names) {
 		s.findings |= JournalCopied
 	}
 	first := s.current.findFirstFrame()

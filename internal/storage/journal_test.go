@@ -71,7 +71,7 @@ func (m *memoryFS) destroyDirtySectors() *memoryFS {
 			}
 		}
 		result.setFile(name, disk)
-		result.names[name].times = node.times
+		result.names[name].times, result.names[name].identity = node.times, node.identity
 	}
 	return result
 }

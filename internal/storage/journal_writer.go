@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -19,6 +20,8 @@ type journalWriter struct {
 	// seed makes the hashes of two starts from one state differ.
 	seed uint64
 	size int64
+	// finalNameID, unless it is 0, is the name that the file gets after the next frame, which is the last.
+	finalNameID journalNameID
 	// modificationTime is that of the file after the last write.
 	modificationTime int64
 	// covered has the locations of the frames of the running checkpoint, and uncovered those of later frames.
@@ -41,7 +44,7 @@ func (r *recovery) startJournal(owner []byte, stored logVersion) (w *journalWrit
 	if set.current != nil {
 		// The skipped sequence number is that of a write that a killed process may have left in flight.
 		w.newest, w.size = *set.current.newest, set.current.size
-		w.newest.sequence, w.newest.birthTime, w.newest.records = w.newest.sequence+1, set.current.birthTime, nil
+		w.newest.sequence, w.newest.stamp.identity, w.newest.records = w.newest.sequence+1, set.current.identity, nil
 		frames, _ := set.current.listFrames(stored, w.newest.version)
 		for _, next := range slices.Backward(frames) {
 			w.addUncovered(next.location)
@@ -49,7 +52,7 @@ func (r *recovery) startJournal(owner []byte, stored logVersion) (w *journalWrit
 		w.journalFile, err = reopenJournal(set.directory, set.current)
 	} else {
 		w.newest, w.size = frame{version: stored}, r.limits.initialJournalSize
-		w.newest = w.prepareFrame(stored, r.end, nil)
+		w.newest = w.linkFrame(stored, r.end, nil)
 		w.newest.findings, w.newest.segmentSalt = set.findings, segmentSalt
 		frames := []frame{w.newest}
 		w.journalFile, err = createJournal(set.directory, journalHeader{rand.Uint64() | 1, owner}, frames, w.size)
@@ -60,7 +63,14 @@ func (r *recovery) startJournal(owner []byte, stored logVersion) (w *journalWrit
 		return nil, err
 	}
 	w.newest.findings, w.newest.segmentSalt = set.findings, segmentSalt
-	err = w.rename()
+	nameID := drawNameID(time.Now())
+	if set.findings&JournalCopied != 0 {
+		nameID = drawPastNameID() // Until a frame has the finding, the change time must keep showing it.
+	}
+	err = w.rename(nameID)
+	if err == nil && set.current != nil {
+		err = w.repairPrefix(set.current)
+	}
 	if err == nil {
 		w.direct, err = set.directory.fs.OpenDirect(set.directory.getPath(w.getName()))
 	}
@@ -88,6 +98,13 @@ func (w *journalWriter) closeFiles() {
 
 // prepareFrame returns the successor of the newest frame, for a log that ends with batch at end.
 func (w *journalWriter) prepareFrame(base logVersion, end Position, batch []extent) frame {
+	next := w.linkFrame(base, end, batch)
+	next.stamp = fileStamp{identity: next.stamp.identity, nameID: cmp.Or(w.finalNameID, w.getNameID()), writeTime: time.Now().UnixNano(), isSealed: w.finalNameID != 0}
+	return next
+}
+
+// linkFrame is prepareFrame without a new stamp.
+func (w *journalWriter) linkFrame(base logVersion, end Position, batch []extent) frame {
 	next := w.newest
 	next.sequence++
 	next.previous, next.version = w.newest.version, logVersion{end, extendHash(w.newest.version.hash, w.seed, batch)}

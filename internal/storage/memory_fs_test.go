@@ -38,6 +38,7 @@ type inode struct {
 	cache, disk []byte
 	dirty       map[int]bool // Sector indexes.
 	times       FileTimes
+	identity    FileIdentity
 }
 
 // fileClock gives each change of any file its own timestamp.
@@ -45,7 +46,7 @@ var fileClock atomic.Int64
 
 func newInode(data []byte) *inode {
 	now := fileClock.Add(1)
-	return &inode{cache: slices.Clone(data), disk: slices.Clone(data), dirty: map[int]bool{}, times: FileTimes{now, now}}
+	return &inode{cache: slices.Clone(data), disk: slices.Clone(data), dirty: map[int]bool{}, times: FileTimes{now, now}, identity: FileIdentity{BirthTime: uint64(now)}}
 }
 
 // getFileName returns the key of path in memoryFS.names. Only that of a file in the journal directory includes the directory.
@@ -67,7 +68,8 @@ func setLength(data []byte, length int) []byte {
 }
 
 func (n *inode) markDirty(start, end int) {
-	n.times.Modification = fileClock.Add(1)
+	now := fileClock.Add(1)
+	n.times = FileTimes{now, now}
 	for sector := start / sectorSize; sector*sectorSize < end && start < end; sector++ {
 		n.dirty[sector] = true
 	}
@@ -131,7 +133,7 @@ func (m *memoryFS) crashLocked(probability float64) *memoryFS {
 	result := newMemoryFS(m.random.Uint64())
 	for name, node := range names {
 		result.setFile(name, node.writeBack(name, slices.Clone(node.disk), m.random, probability))
-		result.names[name].times = node.times
+		result.names[name].times, result.names[name].identity = node.times, node.identity
 	}
 	return result
 }
@@ -155,9 +157,9 @@ func (m *memoryFS) setFile(name string, data []byte) {
 	if m.names[name] == nil {
 		m.names[name] = newInode(nil)
 	}
-	birthTime := m.names[name].times.Birth
+	identity := m.names[name].identity
 	*m.names[name] = *newInode(data)
-	m.names[name].times.Birth = birthTime
+	m.names[name].identity = identity
 	m.synced[name] = m.names[name]
 }
 
@@ -414,6 +416,14 @@ func (f *memoryFile) GetTimes() (times FileTimes, err error) {
 		return nil
 	})
 	return times, err
+}
+
+func (f *memoryFile) GetIdentity() (identity FileIdentity, err error) {
+	err = f.runLocked(func() error {
+		identity = f.node.identity
+		return nil
+	})
+	return identity, err
 }
 
 func (f *memoryFile) IsLinkedAt(path string) (isLinked bool, err error) {

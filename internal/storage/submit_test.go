@@ -57,7 +57,7 @@ func (m *memoryFS) hasFile(expected committhread.File) bool {
 	return node != nil && node.getID() == expected.ID && int64(len(node.cache)) >= expected.MinSize
 }
 
-func (n *inode) getID() committhread.FileID { return committhread.FileID{Inode: uint64(n.times.Birth)} }
+func (n *inode) getID() committhread.FileID { return committhread.FileID{Inode: n.identity.BirthTime} }
 
 func (f *memoryFile) GetID() committhread.FileID { return f.id }
 

@@ -27,6 +27,8 @@ type limits struct {
 	minJournalWrapInterval                              time.Duration
 	// The writer goroutine repeats the commit thread's checks if a commit has taken longer than maxCheckAge.
 	maxCheckAge time.Duration
+	// A journal that has changed later than maxChangeDelay after the time in its name and in its newest frame counts as overwritten.
+	maxChangeDelay time.Duration
 	// The file monitor requests a checkpoint if the last one began checkpointInterval ago.
 	checkpointInterval time.Duration
 	// After maxWriteBackDuration, a checkpoint writes the rest of its batch at once, so that a slow device keeps its throughput.
@@ -59,6 +61,7 @@ var defaultLimits = limits{
 	initialJournalSize:     1 << 20,
 	minJournalWrapInterval: 2500 * time.Millisecond,
 	maxCheckAge:            20 * time.Millisecond,
+	maxChangeDelay:         2 * time.Second,
 	checkpointInterval:     10 * time.Second,
 	maxWriteBackDuration:   250 * time.Millisecond,
 	minFlushEntryCount:     16 << 10,

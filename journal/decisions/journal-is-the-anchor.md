@@ -79,7 +79,7 @@ The old journal is deleted before the frame that clears the findings, and both p
 
 ## Limits
 
-[A later format](journal-units.md) removed the first and the last of these.
+[A later format](journal-units.md) removed the first and the last of these, and [the change time](journal-identity.md) is now used.
 
 - Damage to both copies of the last frame is a torn write.
 - An overwrite of the running journal is noticed by its modification time, or by the scrubber. One within the same timestamp as a commit is not noticed at once.
