@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -192,10 +193,18 @@ func (r *runner) repeatAtOwners(ctx context.Context, signed *certificate.Certifi
 	return nil
 }
 
-// fetchVerdict asks node until it decides.
+// isUnsettled reports whether result is a hold, or describes evidence that a slow machine has not stored yet.
+func isUnsettled(result *certificate.Result) bool {
+	isPending := func(signer certificate.SignerResult) bool {
+		return signer.Status == certificate.SignerStatusEvidencePending
+	}
+	return result.Verdict == certificate.VerdictHold || slices.ContainsFunc(result.Signers, isPending)
+}
+
+// fetchVerdict asks node until it decides, and all evidence in its answer is stored.
 func (r *runner) fetchVerdict(ctx context.Context, node topology.NodeID, signed *certificate.Certificate) (*certificate.Result, error) {
 	result, err := r.client.VerifyAt(ctx, r.endpoints[node], signed)
-	for err == nil && ctx.Err() == nil && result.Verdict == certificate.VerdictHold {
+	for err == nil && ctx.Err() == nil && isUnsettled(result) {
 		time.Sleep(max(result.RetryAfter, minRetryDelay))
 		result, err = r.client.VerifyAt(ctx, r.endpoints[node], signed)
 	}
