@@ -44,7 +44,10 @@ func init() {
 		mutant{"rule 4: a statement outlasts a pause", []edit{{diskTrust, "d.isVouched = false", ""}}},
 		mutant{"rule 4: a statement overrides a stale disk", []edit{{diskTrust, "case s.IsReplaced:", "case d.isVouched:\nreturn quorum.Trusted\ncase s.IsReplaced:"}}},
 		mutant{"rule 4: a statement vouches for a new disk", []edit{{trust, "case !r.disk.IsNew():", "default:"}}},
-		mutant{"rule 4: a first start without every owner", []edit{{run, " || a.peers.GetReserved() != a.host.GetOtherOwners() {", " {"}}},
+		mutant{"rule 4: a first start without every owner", []edit{
+			{run, " || a.peers.GetReserved() != a.host.GetOtherOwners() {", " {"},
+			{"protocol/recovery/peerset/firststart.go", "peers&agreeing != h.GetOtherOwners()", "peers&^agreeing != 0"},
+		}},
 		mutant{"rule 4: a first start despite an epoch", []edit{{run, " || a.query.HasHistory() ||", " ||"}}},
 		mutant{"rule 4: a first start that asks only the next group", []edit{{groups, "{topology.RegistryGroup, witnessGroup}", "{witnessGroup}"}}},
 		mutant{"rule 4: a first start on the answers of stale disks", []edit{{query, "(answers.intact|answers.unused).Count()", "answers.all.Count()"}}},
