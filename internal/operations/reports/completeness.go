@@ -33,7 +33,7 @@ type Completeness struct {
 	UnansweredOwners []topology.NodeID `json:"unansweredOwners,omitempty"`
 	// IncompleteEpochs are selected, and were pruned or restored.
 	IncompleteEpochs []meshclient.EpochName `json:"incompleteEpochs,omitempty"`
-	// PrunedEpochCount is the number of IncompleteEpochs that are entirely pruned, as by retention.
+	// PrunedEpochCount is the number of IncompleteEpochs that are entirely pruned, as by retention, and had lost no release to a restore.
 	PrunedEpochCount int `json:"prunedEpochCount,omitempty"`
 	// PrunedThrough, unless it is zero, is a time that no pruned release follows.
 	PrunedThrough time.Time `json:"prunedThrough,omitzero"`
@@ -56,11 +56,15 @@ type ListScope struct {
 
 // followsRestores reports whether all selected releases are later than those that a restore may have lost.
 func (s *ListScope) followsRestores(state *registry.State) bool {
-	var latestID uint64
+	return s.Since.After(time.Unix(0, int64(min(findLatestRestoreID(state), math.MaxInt64))).Add(meshdirectory.ClockTolerance))
+}
+
+// findLatestRestoreID returns 0 if no group was ever restored.
+func findLatestRestoreID(state *registry.State) (latestID uint64) {
 	for group := range topology.GroupID(state.GroupCount()) {
 		latestID = max(latestID, state.Groups.GetRestoreID(group))
 	}
-	return s.Since.After(time.Unix(0, int64(min(latestID, math.MaxInt64))).Add(meshdirectory.ClockTolerance))
+	return latestID
 }
 
 // AssessCompleteness updates state, and completes result, which has the IncompleteGroups, UnansweredOwners and PrunedThrough of a finished scan.
@@ -88,13 +92,18 @@ func (a *Reporter) AssessCompleteness(ctx context.Context, state *registry.State
 	countsRestores := !scope.followsRestores(state)
 	countsPrunes := result.PrunedThrough.IsZero() || scope.Since.UnixMilli() <= result.PrunedThrough.UnixMilli()
 	result.MayLackEpochs = countsRestores && state.Epochs.MayLackEpochs() && scope.CouldSelectLostEpochs
+	restored := restoredPrunes{}
+	isPruned := func(id uint32) bool { return state.FindEpochByID(id).IsPruned(registry.AllRounds) }
+	if countsRestores && findLatestRestoreID(state) != 0 && slices.ContainsFunc(slices.Collect(maps.Values(scope.Names)), isPruned) {
+		if err := a.replayLog(ctx, state.Checkpoint(), restored.appendEntry); err != nil {
+			return err
+		}
+	}
 	for _, name := range slices.SortedFunc(maps.Keys(scope.Names), meshclient.EpochName.Compare) {
 		epoch := state.FindEpochByID(scope.Names[name])
-		// The registry forgets that an entirely pruned epoch was restored.
-		isPruned := epoch.IsPruned(registry.AllRounds)
-		if countsRestores && (epoch.IsRestored() || isPruned) || countsPrunes && epoch.IsPruned(0) {
+		if countsRestores && (epoch.IsRestored() || isPruned(epoch.ID)) || countsPrunes && epoch.IsPruned(0) {
 			result.IncompleteEpochs = append(result.IncompleteEpochs, name)
-			if isPruned {
+			if isPruned(epoch.ID) && !restored[name] {
 				result.PrunedEpochCount++
 			}
 		}

@@ -2,7 +2,6 @@ package reports
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
@@ -68,27 +67,14 @@ func (a *Reporter) fetchLateRelatives(ctx context.Context, state *registry.State
 
 // replayRegistrations calls visit with each epoch in the log up to end, and the state just after its registration.
 func (a *Reporter) replayRegistrations(ctx context.Context, end registry.Checkpoint, visit func(*registry.State, meshclient.EpochName)) error {
-	past := registry.NewState(a.Mesh.Genesis)
-	for past.Size() < end.Size {
-		page, err := a.ReadLogPage(ctx, past.Size())
-		if err != nil {
+	return a.replayLog(ctx, end, func(past *registry.State, entry []byte) error {
+		firstID := past.EpochCount()
+		if err := admin.AppendEntries(past, [][]byte{entry}); err != nil {
 			return err
 		}
-		if len(page.Entries) == 0 {
-			break
+		for _, placement := range past.Epochs.GetPlacements(firstID) {
+			visit(past, meshclient.EpochName{Committee: placement.Committee, Epoch: placement.Epoch})
 		}
-		for index := range min(uint64(len(page.Entries)), end.Size-past.Size()) {
-			firstID := past.EpochCount()
-			if err := admin.AppendEntries(past, page.Entries[index:index+1]); err != nil {
-				return err
-			}
-			for _, placement := range past.Epochs.GetPlacements(firstID) {
-				visit(past, meshclient.EpochName{Committee: placement.Committee, Epoch: placement.Epoch})
-			}
-		}
-	}
-	if actual := past.Checkpoint(); actual != end {
-		return fmt.Errorf("the replayed registry log has head %x at size %d, expected %x at size %d", actual.Head, actual.Size, end.Head, end.Size)
-	}
-	return nil
+		return nil
+	})
 }
