@@ -439,6 +439,7 @@ Bugs:
 
 Bugs:
 
+- [A rehearsal disabled a working committee, and a killed one could not be rerun](bugs/rehearsal-differs-and-cannot-be-rerun.md)
 - [The audit's backup lacked epochs that its checker expected](bugs/audit-backup-lacks-journaled-epochs.md)
 - [A backup's anchor skipped the anchorPath check](bugs/backup-anchor-skips-anchor-path-check.md)
 - [A booted backup outranked the surviving marker](bugs/booted-backup-outranks-marker.md)

@@ -4,12 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
-	"fmt"
-	"io/fs"
 	"net"
 	"net/netip"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -31,7 +27,7 @@ const startTimeoutPerNode = time.Second
 // RehearsalOptions describe a rehearsal.
 type RehearsalOptions struct {
 	meshclient.Options
-	// Directory must be missing or empty.
+	// Directory must be missing or empty, or have an incomplete rehearsal.
 	Directory string
 	// Executable is the path of the qcmesh binary.
 	Executable string
@@ -56,11 +52,6 @@ type Rehearsal struct {
 // update, statement, proof, store or receipt of one mesh is valid in the other. Its addresses are loopback
 // addresses, with ports that the backup's address book does not have.
 func (b *Backup) Rehearse(ctx context.Context, options RehearsalOptions) (*Rehearsal, error) {
-	if entries, err := os.ReadDir(options.Directory); len(entries) > 0 {
-		return nil, fmt.Errorf("%s has %q, expected a new or empty directory", options.Directory, entries[0].Name())
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
 	addresses, history := b.listAddresses(), b.getCurrentHistory()
 	result := &Rehearsal{
 		Directory: options.Directory, Mesh: "rehearsal-" + strings.ToLower(rand.Text()[:12]),
@@ -74,16 +65,13 @@ func (b *Backup) Rehearse(ctx context.Context, options RehearsalOptions) (*Rehea
 		return nil, err
 	}
 	defer ports.Release()
-	settings := meshdirectory.Options{Directory: options.Directory, NodeCount: result.NodeCount, Replicas: result.Replicas, Mesh: result.Mesh, BasePort: ports.BasePort, IsTestMesh: true}
+	settings := meshdirectory.Options{Directory: options.Directory, NodeCount: result.NodeCount, Replicas: result.Replicas, Mesh: result.Mesh, BasePort: ports.BasePort}
 	if hosts := mapHostsToLoopback(addresses); len(hosts) > 1 {
 		settings.Hosts = hosts
 	}
-	if err := meshdirectory.Init(settings); err != nil {
-		return nil, err
-	}
 	update := buildRehearsalUpdate(history.State)
-	if err := installRegistry(ctx, options, update); err != nil {
-		return nil, fmt.Errorf("the rehearsal in %s is incomplete, so delete it: %w", options.Directory, err)
+	if err := meshdirectory.BuildTestMesh(settings, func() error { return installRegistry(ctx, options, update) }); err != nil {
+		return nil, err
 	}
 	result.BasePort, result.CommitteeCount, result.EpochCount = ports.BasePort, len(history.State.Epochs.ListCommittees()), len(update.Committees)
 	return result, nil
@@ -137,22 +125,44 @@ func mapHostsToLoopback(addresses []topology.Address) (hosts []meshdirectory.Hos
 	return hosts
 }
 
-// buildRehearsalUpdate returns the facts of state that affect verdicts. A proof is valid only
-// under the real mesh's name, so its signer is revoked instead.
-func buildRehearsalUpdate(state *registry.State) *registry.Update {
+// buildRehearsalLineage returns the lineage and the revocations of state. A proof is valid only under the real mesh's name,
+// so its signer is revoked instead. Descendants inherit a revocation, unlike a quarantine, so a new ID without a key
+// takes the edges of such a signer, and becomes its only parent. That keeps all relations.
+func buildRehearsalLineage(state *registry.State) *registry.Update {
 	update, graph := new(registry.Update), state.Lineage()
+	substituteIDs := map[lineage.Node]string{}
+	for _, proof := range state.Signers.ListEvidence() {
+		node, isDeclared := graph.FindSigner(proof.PublicKey)
+		if !isDeclared || state.Signers.GetLineageRevocation(node).IsLogged() {
+			continue
+		}
+		update.RevokedSigners = append(update.RevokedSigners, graph.GetID(node))
+		for range graph.Children(node) {
+			substituteIDs[node] = "quarantined-" + strings.ToLower(rand.Text())
+			break
+		}
+	}
 	for node := range lineage.Node(graph.NodeCount()) {
 		declaration := registry.Declaration{ID: graph.GetID(node)}
 		declaration.PublicKey, _ = graph.GetPublicKey(node)
 		for parent := range graph.Parents(node) {
-			declaration.Parents = append(declaration.Parents, graph.GetID(parent))
+			declaration.Parents = append(declaration.Parents, cmp.Or(substituteIDs[parent], graph.GetID(parent)))
+		}
+		if id, found := substituteIDs[node]; found {
+			update.Lineage = append(update.Lineage, registry.Declaration{ID: id, Parents: declaration.Parents})
+			declaration.Parents = []string{id}
 		}
 		update.Lineage = append(update.Lineage, declaration)
-		isAccused := declaration.HasPublicKey() && state.Signers.FindEvidence(declaration.PublicKey) != nil
-		if revocation := state.Signers.GetLineageRevocation(node); isAccused || revocation.IsLogged() && revocation.Cause == node {
+		if revocation := state.Signers.GetLineageRevocation(node); revocation.IsLogged() && revocation.Cause == node {
 			update.RevokedSigners = append(update.RevokedSigners, declaration.ID)
 		}
 	}
+	return update
+}
+
+// buildRehearsalUpdate returns the facts of state that affect verdicts.
+func buildRehearsalUpdate(state *registry.State) *registry.Update {
+	update := buildRehearsalLineage(state)
 	for _, name := range state.Epochs.ListCommittees() {
 		for _, number := range state.Epochs.ListEpochNumbers(name) {
 			epoch, committee := state.FindEpoch(name, number), state.FindDefinition(name, number)
