@@ -577,6 +577,7 @@ Decisions:
 
 Bugs:
 
+- [A deleted record of a signing history permitted a second digest](bugs/deleted-history-record-signs-twice.md)
 - [A wrong history path signed two digests](bugs/wrong-history-path-signs-twice.md)
 - [Concurrent commands lost signatures, proofs and receipts](bugs/concurrent-output-files.md)
 - [A cosigner signed for the wrong mesh](bugs/cosigner-mesh-name.md)

@@ -21,7 +21,9 @@ const (
 	formatName  = "format"
 	lockName    = "lock"
 	pendingName = "pending"
-	formatLine  = "qcmesh-signing-history/1\n"
+	formatLine  = "qcmesh-signing-history/2\n"
+	// versionOneFormatLine marks a history without indexes.
+	versionOneFormatLine = "qcmesh-signing-history/1\n"
 
 	directoryMode     = 0o700
 	fileMode          = 0o600
@@ -51,7 +53,9 @@ func openDirectory(ctx context.Context, directory string) (isNew bool, err error
 	err = runLocked(ctx, directory, func() error {
 		if _, err := os.Lstat(filepath.Join(directory, formatName)); errors.Is(err, fs.ErrNotExist) {
 			isNew = true
-			return createHistory(directory)
+			if err := createHistory(directory); err != nil {
+				return err
+			}
 		}
 		return checkCreatedDirectory(directory)
 	})
@@ -68,8 +72,11 @@ func openExistingDirectory(ctx context.Context, directory string) (isNew bool, e
 	return false, runLocked(ctx, directory, func() error { return checkCreatedDirectory(directory) })
 }
 
-// checkCreatedDirectory also syncs directory, whose creator may have been killed between the rename of the format file and its sync.
+// checkCreatedDirectory upgrades a history of version 1. It also syncs directory, whose creator may have been killed between the rename of the format file and its sync.
 func checkCreatedDirectory(directory string) error {
+	if content, err := os.ReadFile(filepath.Join(directory, formatName)); err == nil && string(content) == versionOneFormatLine {
+		return upgradeVersionOne(directory)
+	}
 	if err := checkDirectory(directory); err != nil {
 		return err
 	}
@@ -86,7 +93,7 @@ func checkDirectory(directory string) error {
 		return fmt.Errorf("%w, or is from a later release: its file %q has %.40q, expected %q", ErrDamaged, formatName, content, formatLine)
 	}
 	for _, name := range shardNames {
-		if _, err := os.Stat(filepath.Join(directory, name)); err != nil {
+		if _, err := os.Stat(getIndexPath(directory, name)); err != nil {
 			return markMissingAsDamaged(err)
 		}
 	}
@@ -100,7 +107,7 @@ func markMissingAsDamaged(err error) error {
 	return err
 }
 
-// createHistory writes the format file last, so that file implies that all directories are durable.
+// createHistory creates a history of version 1. It writes the format file last, so that file implies that all directories are durable.
 func createHistory(directory string) error {
 	entries, err := os.ReadDir(directory)
 	if err != nil {
@@ -119,7 +126,7 @@ func createHistory(directory string) error {
 	if err := errors.Join(syncDirectory(directory), syncAncestors(directory)); err != nil {
 		return err
 	}
-	return writeDurably(filepath.Join(directory, formatName), []byte(formatLine))
+	return writeDurably(filepath.Join(directory, formatName), []byte(versionOneFormatLine))
 }
 
 // isAllowedBeforeCreation reports whether a killed createHistory or a new volume explains the entry name.

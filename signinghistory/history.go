@@ -112,9 +112,17 @@ func (h *History) Record(ctx context.Context, mesh string, key certificate.Key, 
 	}
 	err := runLocked(ctx, h.directory, func() error {
 		stored := &record{mesh: mesh, key: key}
-		path := getRecordPath(h.directory, stored.getName())
+		name := stored.getName()
+		path := getRecordPath(h.directory, name)
 		if err := h.readRecord(path, stored); err != nil {
 			return err
+		}
+		index, err := readShardIndex(h.directory, name[:1])
+		if err != nil {
+			return err
+		}
+		if index.hasMoreEntries(name, len(stored.entries)) {
+			return fmt.Errorf("%w: %s, the record of mesh %q, %s, was deleted or replaced by an older copy; sign under another round", ErrDamaged, path, mesh, key)
 		}
 		for _, requested := range listEntries(digest, signers) {
 			if err := stored.checkConflict(requested); err != nil && !h.AllowEquivocation {
@@ -123,7 +131,12 @@ func (h *History) Record(ctx context.Context, mesh string, key certificate.Key, 
 			stored.addEntry(requested)
 		}
 		// An unchanged record is written too, because its writer may have been killed before its sync.
-		return writeDurably(path, stored.encode())
+		if err := writeDurably(path, stored.encode()); err != nil {
+			return err
+		}
+		// The index follows, so a kill leaves no line without its record.
+		index.addRecord(name, len(stored.entries))
+		return index.write(h.directory)
 	})
 	if err != nil {
 		return fmt.Errorf("signing history %s: %w", h.directory, err)

@@ -40,6 +40,12 @@ e9c301dbebd6f6b650a0f199fe720403d6bb1e5629b3ad06f51ad90283674f18
 `
 )
 
+const versionTwoIndex = `4
+4e6d486b4b039de9 1
+4e6d486b4b039de9 2
+6f4a5611fee9bde8d71383e8467fb29081808c973ba5cab85ff4921324ffe0d7
+`
+
 func openHistory(t *testing.T, directory string) *History {
 	t.Helper()
 	history, err := Open(t.Context(), directory)
@@ -159,9 +165,11 @@ func createVersionOneHistory(t *testing.T) (*History, string) {
 	return history, filepath.Join(history.directory, versionOneName[:1], versionOneName)
 }
 
-func TestFormatIsVersionOne(t *testing.T) {
+func TestFormatIsVersionTwo(t *testing.T) {
 	history, path := createVersionOneHistory(t)
-	for path, expected := range map[string]string{path: versionOneRecord, filepath.Join(history.directory, "format"): "qcmesh-signing-history/1\n"} {
+	for path, expected := range map[string]string{
+		path: versionOneRecord, filepath.Join(history.directory, "format"): "qcmesh-signing-history/2\n", getIndexPath(history.directory, "4"): versionTwoIndex,
+	} {
 		actual, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.Equal(t, path, string(actual), expected)
@@ -186,13 +194,56 @@ func TestDamagedRecordPermitsNoDigest(t *testing.T) {
 	}
 }
 
+func TestDeletedOrOlderRecordPermitsNoDigestForItsRound(t *testing.T) {
+	history, path := createVersionOneHistory(t)
+	older := record{mesh: testMesh, key: testKey, entries: listEntries(firstDigest, []certificate.PublicKey{north})}
+	require.NoError(t, os.WriteFile(path, older.encode(), fileMode))
+	requireErrorIs(t, history.Record(t.Context(), testMesh, testKey, secondDigest, south), ErrDamaged)
+	require.NoError(t, os.Remove(path))
+	requireErrorIs(t, history.Record(t.Context(), testMesh, testKey, secondDigest, north), ErrDamaged)
+	require.NoError(t, history.Record(t.Context(), testMesh, certificate.Key{Committee: "eur", Epoch: 1, Round: 8}, secondDigest, north))
+}
+
+func TestDamagedIndexPermitsNoDigest(t *testing.T) {
+	history, path := createVersionOneHistory(t)
+	require.NoError(t, os.Remove(path))
+	contents := []string{string(newShardIndex("5").encode())}
+	for index := range versionTwoIndex {
+		flipped := []byte(versionTwoIndex)
+		flipped[index] ^= 1
+		contents = append(contents, versionTwoIndex[:index], string(flipped))
+	}
+	for _, content := range contents {
+		require.NoError(t, os.WriteFile(getIndexPath(history.directory, "4"), []byte(content), fileMode))
+		requireErrorIs(t, history.Record(t.Context(), testMesh, testKey, secondDigest, north), ErrDamaged)
+	}
+}
+
+func TestVersionOneOpensWholeAfterAnInterruptedUpgrade(t *testing.T) {
+	directory := t.TempDir()
+	for _, shard := range shardNames {
+		require.NoError(t, os.Mkdir(filepath.Join(directory, shard), directoryMode))
+	}
+	path := getRecordPath(directory, versionOneName)
+	require.NoError(t, os.WriteFile(path, []byte(versionOneRecord), fileMode))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "format"), []byte("qcmesh-signing-history/1\n"), fileMode))
+	require.NoError(t, newShardIndex("4").write(directory)) // A program of version 1 has added the record since.
+
+	history, err := OpenExisting(t.Context(), directory)
+	require.NoError(t, err)
+	require.Equal(t, "conflict", isConflict(history.Record(t.Context(), testMesh, testKey, secondDigest, north)), true)
+	require.NoError(t, os.Remove(path))
+	requireErrorIs(t, history.Record(t.Context(), testMesh, testKey, secondDigest, north), ErrDamaged)
+}
+
 func TestDamagedDirectoryPermitsNoDigest(t *testing.T) {
 	for name, damage := range map[string]func(formatPath, recordPath string) error{
 		"missing format": func(formatPath, _ string) error { return os.Remove(formatPath) },
 		"empty format":   func(formatPath, _ string) error { return os.Truncate(formatPath, 0) },
 		"later format": func(formatPath, _ string) error {
-			return os.WriteFile(formatPath, []byte("qcmesh-signing-history/2\n"), fileMode)
+			return os.WriteFile(formatPath, []byte("qcmesh-signing-history/3\n"), fileMode)
 		},
+		"missing index": func(_, recordPath string) error { return os.Remove(filepath.Join(filepath.Dir(recordPath), indexName)) },
 		"missing shard": func(_, recordPath string) error { return os.RemoveAll(filepath.Dir(recordPath)) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -262,6 +313,15 @@ func TestSignRecordsBeforeItCallsTheSigner(t *testing.T) {
 	ecdsaKey, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	require.NoError(t, err)
 	require.ErrorContains(t, history.Sign(t.Context(), testMesh, &first, ecdsaKey), "expected an ed25519.PublicKey")
+}
+
+func FuzzSearchIndex(f *testing.F) {
+	f.Add([]byte(versionTwoIndex), uint8(3))
+	f.Fuzz(func(t *testing.T, content []byte, count uint8) {
+		index := shardIndex{content: append(content, '\n')}
+		index.addRecord(versionOneName, int(count)+1)
+		require.Equal(t, "hasMoreEntries", index.hasMoreEntries(versionOneName, int(count)), true)
+	})
 }
 
 func FuzzDecodeRecord(f *testing.F) {

@@ -16,6 +16,7 @@ three committees. The manual told approvers to record each digest, and gave them
 
 The price is a block and an inode per round, and that a deleted record looks like none. Detecting that needs a tree of hashes over the
 records, and a rollback of the whole directory would still pass. The 16 subdirectories are created first, so the loss of one is noticed.
+An index in each has since [replaced that tree](../bugs/deleted-history-record-signs-twice.md).
 
 A repeated digest rewrites its record, because the first writer may have been killed between its rename and its sync.
 

@@ -140,7 +140,7 @@ func TestInvalidInputUsesUpNoRound(t *testing.T) {
 // findOnlyRecord returns the path of the one record in historyDirectory.
 func findOnlyRecord(t *testing.T, historyDirectory string) string {
 	t.Helper()
-	paths, err := filepath.Glob(filepath.Join(historyDirectory, "?", "*"))
+	paths, err := filepath.Glob(filepath.Join(historyDirectory, "?", "[0-9a-f]*"))
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "record count", len(paths), 1)
 	return paths[0]
