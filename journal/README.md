@@ -300,6 +300,7 @@ Decisions:
 
 Bugs:
 
+- [Commands for identities and successors reported success for nothing](bugs/success-for-nothing.md)
 - [A growth signed an irreversible step on old statuses](bugs/growth-on-old-statuses.md)
 - [An outdated admin/ wrote revoked-nodes.json without known revocations](bugs/client-file-loses-revocations.md)
 - [A typed group size made a minority a majority](bugs/client-group-size.md)

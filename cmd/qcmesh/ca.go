@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -79,15 +80,15 @@ func newRequestCommand(global *globalOptions) *cobra.Command {
 			return err
 		}
 		requests, err := keys.New(mesh).RequestCertificates(directories)
-		if err != nil {
+		if err != nil && !errors.Is(err, keys.ErrNodesOmitted) {
 			return err
 		}
-		return global.printResult(map[string]any{"requests": requests}, func(w io.Writer) {
+		return errors.Join(global.printResult(map[string]any{"requests": requests}, func(w io.Writer) {
 			fmt.Fprintln(w, "NAME\tREQUEST")
 			for _, request := range requests {
 				fmt.Fprintf(w, "%s\t%s\n", request.Name, request.Path)
 			}
-		})
+		}), err)
 	})
 }
 

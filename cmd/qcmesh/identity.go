@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -70,10 +71,10 @@ func newRenewCommand(global *globalOptions) *cobra.Command {
 			return err
 		}
 		renewed, err := keys.New(mesh).RenewIdentities(directories, *validity)
-		if err != nil {
+		if err != nil && !errors.Is(err, keys.ErrNodesOmitted) {
 			return err
 		}
-		return global.printResult(map[string]any{"identities": renewed}, func(w io.Writer) { printIdentities(w, renewed...) })
+		return errors.Join(global.printResult(map[string]any{"identities": renewed}, func(w io.Writer) { printIdentities(w, renewed...) }), err)
 	})
 }
 
@@ -81,9 +82,9 @@ func newRevokeCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "revoke NAME", Short: "Permanently reject an identity on every node, open connections included", Args: cobra.ExactArgs(1)}
 	addQuorumFlag(command)
 	confirm := addConfirmationFlag(command, "continue even if a group loses its majority")
-	allowNode := command.Flags().Bool("force", false, "allow revoking a node, which then stops until \"topology replace\" gives it a new key")
+	isForced := command.Flags().Bool("force", false, "allow a name that this admin directory has not issued, or a node, which then stops until \"topology replace\" gives it a new key")
 	return global.bindAdmin(command, func(ctx context.Context, mesh *membership.Manager, arguments []string) error {
-		warnings, err := keys.New(mesh).RevokeIdentity(ctx, arguments[0], *allowNode, confirm)
+		warnings, err := keys.New(mesh).RevokeIdentity(ctx, arguments[0], *isForced, confirm)
 		if err != nil {
 			return err
 		}

@@ -32,7 +32,8 @@ func newSuccessorsCommand(global *globalOptions) *cobra.Command {
 		Use:   "successors --output FILE",
 		Short: "Write a registry file with the next epoch of every committee",
 		Long: "Write a registry file that repeats each committee's highest epoch under the next unused number, also after a restore.\n" +
-			"It omits the committees that are ended or cannot reach their threshold, and changes nothing in the mesh.",
+			"It omits the ended committees, and changes nothing in the mesh. If a committee cannot reach its threshold,\n" +
+			"it writes the epochs of the others, and the exit status is 1.",
 		Args: cobra.NoArgs,
 	}
 	path := command.Flags().String("output", "", "the `file` to write, or - for standard output")
@@ -44,6 +45,10 @@ func newSuccessorsCommand(global *globalOptions) *cobra.Command {
 		}
 		printWarnings(describeOmittedCommittees(successors.OmittedCommittees))
 		err = writeOutput(*path, successorFormat, func(output io.Writer) error { return registryfile.Write(output, &successors.Update) })
+		isComplete := len(successors.Disabled) == 0
+		if err == nil && isStandardOutput(*path) && !isComplete {
+			return &statusError{status: exitNegative}
+		}
 		if err != nil || isStandardOutput(*path) {
 			return err
 		}
@@ -52,7 +57,7 @@ func newSuccessorsCommand(global *globalOptions) *cobra.Command {
 			SuccessorCount int    `json:"successorCount"`
 			restore.OmittedCommittees
 		}{*path, len(successors.Update.Committees), successors.OmittedCommittees}
-		return global.printResult(result, func(w io.Writer) {
+		return global.printAnswer(isComplete, exitNegative, result, func(w io.Writer) {
 			fmt.Fprintf(w, "Wrote the next epochs of %d committees to %s.\n", result.SuccessorCount, escapeControlCharacters(*path))
 		})
 	})

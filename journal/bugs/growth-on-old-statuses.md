@@ -4,7 +4,7 @@
 When the node returned, the command signed step 2, and every group held with three trusted owners of the required four.
 
 **Cause.** `WaitForNodes` dropped each node after its first good status, so a status could be as old as the wait. `topology activate`, `ca activate` and `ca retire` used it too.
-By reading, a rerun published a step that a killed run had signed without any check, and the CA commands skipped the added owners at step 1.
+By reading, a rerun published a step that a killed run had signed without any check, and the CA commands skipped the added owners at step 1, which a tester also showed with `topology/ca_rotation_skips_added_owners.py`.
 
 **Fix.** `WaitForFreshStatuses` ends only with one poll in which all nodes pass, and nothing waits between that poll and the signature. A rerun repeats the wait for a step that no node has.
 While some nodes fail, only those are polled, so a wait of hours still loads no healthy node. `WaitForNodes` remains for conditions that stay true.

@@ -49,7 +49,7 @@ func TestSecondIdentityFollowsItsOwnCAFile(t *testing.T) {
 	first, endpoints := meshtest.OpenClient(t, unusedDirectory)
 	second := first.WithIdentity(loadClientConfig(t, meshdirectory.GetClientDirectory(mesh.Directory)).TLS.Clone())
 	defer second.Close()
-	mesh.RunCommand(exitSuccess, "identity", "revoke", "unused")
+	mesh.RunCommand(exitSuccess, "identity", "revoke", "unused", "--force")
 	for _, arguments := range [][]string{{"ca", "add"}, {"ca", "activate"}, {"identity", "renew"}, {"ca", "retire"}} {
 		mesh.RunCommand(exitSuccess, arguments...)
 	}

@@ -129,7 +129,7 @@ func TestCommandsThatChangeNoTopologySaveNoAddressBook(t *testing.T) {
 	mesh.StartNodes(4)
 	requireUnchanged := func(operator backup, name string) {
 		before := operator.readAddressBook()
-		for _, arguments := range [][]string{{"identity", "revoke", name}, {"restore", "--all", "--dry-run"}} {
+		for _, arguments := range [][]string{{"identity", "revoke", name, "--force"}, {"restore", "--all", "--dry-run"}} {
 			operator.runCommand(exitSuccess, arguments...)
 			require.Equal(t, fmt.Sprint("an unchanged address book after ", arguments), slices.Equal(operator.readAddressBook(), before), true)
 		}

@@ -75,7 +75,7 @@ func TestRejectedCopyOfTheAdminDirectorySignsNoAddressBook(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
 	old := takeBackup(t, mesh)
-	meshtest.RunCommand(t, exitSuccess, "--directory", old.directory, "identity", "renew", "--validity", "1ns")
+	meshtest.RunCommand(t, exitSuccess, "--directory", old.directory, "identity", "renew", "--validity", "1ns", filepath.Join(old.directory, "admin"))
 	meshtest.RunCommand(t, exitError, "--directory", old.directory, "topology", "replace", "node-4").RequireText("may be out of date")
 	old.rotateAuthority(exitError).RequireText("may be out of date")
 }

@@ -134,5 +134,5 @@ func TestRevocationOfASignerFails(t *testing.T) {
 	mesh.RunCommand(exitError, "identity", "revoke", signer).RequireText("nothing was revoked", `{"revoke": {"signer": "`+signer+`"}}`)
 	mesh.RunCommand(exitSuccess, "identity", "issue", signer, "--output", t.TempDir())
 	mesh.RunCommand(exitSuccess, "identity", "revoke", signer).RequireText("its signatures still count")
-	mesh.RunCommand(exitSuccess, "identity", "revoke", "administrator/misspelled").RequireText("check the spelling")
+	mesh.RunCommand(exitError, "identity", "revoke", "administrator/misspelled").RequireText("check the spelling")
 }

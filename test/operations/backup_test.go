@@ -144,7 +144,7 @@ func TestManualRecoversFromADisasterWithItsBackup(t *testing.T) {
 	committee := mesh.RegisterCommittee("eur")
 	quarantineSharedMembers(t, mesh, committee, 1)
 	applyRevocation(mesh, committee.GetMemberID(0))
-	mesh.RunCommand(exitSuccess, "identity", "revoke", "bank-7")
+	mesh.RunCommand(exitSuccess, "identity", "revoke", "bank-7", "--force")
 	waitForBackup(t, manual.getBackupPath(), func(summary *backup.Summary) bool {
 		return summary.Logs[0].ProofCount == 3 && summary.Logs[0].RevocationCount == 2
 	})

@@ -3,6 +3,8 @@ package operations
 import (
 	"crypto/tls"
 	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -34,13 +36,16 @@ func TestIdentityRevokeRejectsOpenConnectionsOnEveryNode(t *testing.T) {
 		}
 	}
 	requireRejection(false)
-	mesh.RunCommand(exitSuccess, "identity", "revoke", "bank-7/payment").RequireText("never issued")
+	mesh.RunCommand(exitError, "identity", "revoke", "bank-7/payment").RequireText("never issued", "nothing was revoked")
+	mesh.RunCommand(exitSuccess, "identity", "revoke", "bank-7/payment", "--force")
+	mesh.RunCommand(exitSuccess, "identity", "revoke", "bank-7/payment")
 	mesh.RunCommand(exitSuccess, "identity", "revoke", "bank-7/payments")
 	requireRejection(true)
 	mesh.RunCommand(exitError, append(verify, "--client-directory", directory)...).RequireText("revoked")
 	mesh.RunCommand(exitSuccess, verify...)
 
 	mesh.RunCommand(exitError, "identity", "issue", "bank-7/payments", "--output", t.TempDir()).RequireText("revoked")
+	mesh.RunCommand(exitError, "identity", "renew", directory).RequireText("is revoked")
 	mesh.RunCommand(exitError, "identity", "revoke", "administrator").RequireText("the one in use")
 	mesh.RunCommand(exitError, "identity", "revoke", "node-3").RequireText("--force")
 }
@@ -61,4 +66,28 @@ func TestIdentityRenewTakesEffectWithoutARestart(t *testing.T) {
 		meshtest.RequireNoError(t, connection.Close())
 	}
 	mesh.RunCommand(exitSuccess, "status").RequireText("5 of 5 ready")
+}
+
+func TestRenewalNamesTheNodesThatTheMeshDirectoryLacks(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.CreateMesh(t, meshdirectory.Options{NodeCount: 6, Replicas: 6}, 0)
+	getDirectory := func(node string) string { return filepath.Join(mesh.Directory, "nodes", node) }
+	saved := t.TempDir()
+	for _, node := range []string{"node-1", "node-2"} {
+		meshtest.RequireNoError(t, meshdirectory.ReplaceDirectory(filepath.Join(saved, node), getDirectory(node)))
+	}
+	mesh.RunCommand(exitSuccess, "topology", "replace", "node-2", "--without-quorum", "--yes")
+	meshtest.RequireNoError(t, os.Rename(getDirectory("node-2"), filepath.Join(saved, "replacement")))
+	meshtest.RequireNoError(t, meshdirectory.ReplaceDirectory(getDirectory("node-2"), filepath.Join(saved, "node-2")))
+	meshtest.RequireNoError(t, os.RemoveAll(getDirectory("node-1")))
+	for _, command := range []string{"renew", "request"} {
+		mesh.RunCommand(exitError, "identity", command).RequireText("2 nodes are omitted", "node-1,node-2", "node-5")
+		mesh.RunCommand(exitError, "identity", command, getDirectory("node-2")).RequireText("is revoked")
+	}
+
+	for node, source := range map[string]string{"node-1": "node-1", "node-2": "replacement"} {
+		meshtest.RequireNoError(t, os.MkdirAll(getDirectory(node), 0o700))
+		meshtest.RequireNoError(t, os.Rename(filepath.Join(saved, source, "cert.pem"), filepath.Join(getDirectory(node), "cert.pem")))
+	}
+	mesh.RunCommand(exitSuccess, "identity", "renew").RequireText("node-1", "node-2")
 }

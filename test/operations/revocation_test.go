@@ -82,7 +82,9 @@ func TestRevocationWithoutQuorumSpreadsAndSurvivesOldDisks(t *testing.T) {
 	meshtest.RequireEqual(t, "minKeyGeneration at the rolled-back node", response.Nodes[9].MinKeyGeneration, uint64(loaded.AddressBook.GetKeys(9).MinGeneration))
 
 	// A renewed certificate is for the same key.
-	mesh.RunCommand(exitSuccess, "identity", "renew", config.GetNodeDirectory(oldMachine, 9))
+	mesh.RunCommand(exitError, "identity", "renew", config.GetNodeDirectory(oldMachine, 9)).RequireText("is revoked")
+	_, err = loaded.CA.Renew(config.GetNodeDirectory(oldMachine, 9))
+	meshtest.RequireNoError(t, err)
 	meshtest.RunCommand(t, exitSuperseded, "node", "--directory", oldMachine, "--id", "node-9").RequireText("the key of node-9 is revoked")
 }
 

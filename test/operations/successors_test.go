@@ -18,8 +18,13 @@ import (
 // rollEpochs runs the daily roll of docs/registry.md, and returns the new epochs.
 func rollEpochs(t *testing.T, mesh *meshtest.Mesh) map[string]uint64 {
 	t.Helper()
+	return rollEpochsWithStatus(t, mesh, exitSuccess)
+}
+
+func rollEpochsWithStatus(t *testing.T, mesh *meshtest.Mesh, expectedStatus int) map[string]uint64 {
+	t.Helper()
 	path := filepath.Join(t.TempDir(), "next.jsonl")
-	mesh.RunCommand(exitSuccess, "registry", "successors", "--output", path)
+	mesh.RunCommand(expectedStatus, "registry", "successors", "--output", path)
 	mesh.RunCommand(exitSuccess, "registry", "apply", path)
 	return readSuccessorEpochs(t, path)
 }
@@ -39,7 +44,7 @@ func TestRestorePrintsASummaryAndTheDailyRollGoesOn(t *testing.T) {
 		update.Committees = append(update.Committees, definition)
 	}
 	mesh.ApplyUpdate(update)
-	epochs := rollEpochs(t, mesh)
+	epochs := rollEpochsWithStatus(t, mesh, exitNegative)
 	meshtest.RequireEqual(t, "rolled committees", len(epochs), copyCount+1)
 	meshtest.RequireEqual(t, "epoch after a roll", epochs["eur"], 2)
 
@@ -59,11 +64,12 @@ func TestRestorePrintsASummaryAndTheDailyRollGoesOn(t *testing.T) {
 	meshtest.RequireEqual(t, "successor", epochs["eur"], result.UnusedEpoch)
 
 	mesh.RunCommand(exitSuccess, "registry", "apply", result.SuccessorFile)
-	for day := range uint64(2) {
-		epochs = rollEpochs(t, mesh)
+	for day, expectedStatus := range []int{exitNegative, exitSuccess} {
+		epochs = rollEpochsWithStatus(t, mesh, expectedStatus)
+		mesh.RunCommand(exitSuccess, "registry", "apply", "--yes", meshtest.WriteFile(t, "seal.jsonl", `{"seal": {"committee": "disabled", "epoch": 1}}`))
 		meshtest.RequireEqual(t, "rolled committees", len(epochs), copyCount+1)
 		committee.Epoch = epochs["eur"]
-		meshtest.RequireEqual(t, "rolled epoch", committee.Epoch, result.UnusedEpoch+day+1)
+		meshtest.RequireEqual(t, "rolled epoch", committee.Epoch, result.UnusedEpoch+uint64(day)+1)
 		mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
 	}
 	// Retention ends the epochs from before the restore, and those after it.

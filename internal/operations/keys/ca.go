@@ -108,8 +108,9 @@ func (a *Manager) waitForAnswers(ctx context.Context) error {
 
 // RequestCertificates is RenewIdentities for an external CA.
 func (a *Manager) RequestCertificates(directories []string) ([]SigningRequest, error) {
-	if len(directories) == 0 {
-		directories = a.Mesh.ListIdentityDirectories()
+	directories, omission, err := a.selectDirectories(directories, credentials.CertificateFile+" and "+credentials.KeyFile)
+	if err != nil {
+		return nil, err
 	}
 	requests := make([]SigningRequest, len(directories))
 	for index, directory := range directories {
@@ -119,7 +120,7 @@ func (a *Manager) RequestCertificates(directories []string) ([]SigningRequest, e
 		}
 		requests[index] = SigningRequest{Name: name, Path: filepath.Join(directory, credentials.RequestFile)}
 	}
-	return requests, nil
+	return requests, omission
 }
 
 // InstallCertificate checks the certificate at path against the request in directory, and adopts it.

@@ -50,11 +50,12 @@ func (a *Manager) IssueIdentity(ctx context.Context, name, directory string, val
 	return &IssuedIdentity{Name: name, Directory: directory, NotAfter: tlsCredentials.NotAfter()}, mesh.GetIssuedIdentities().RecordCertificate(tlsCredentials.GetLeaf())
 }
 
-// RenewIdentities renews the certificates in directories or, if there are none,
-// those of the mesh directory's administrator, client and nodes.
+// RenewIdentities renews the certificates in directories or, if there are none, those of the mesh directory's administrator,
+// client and nodes. It renews no revoked identity that directories name. With ErrNodesOmitted, it still returns the renewed ones.
 func (a *Manager) RenewIdentities(directories []string, validity time.Duration) ([]IssuedIdentity, error) {
-	if len(directories) == 0 {
-		directories = a.Mesh.ListIdentityDirectories()
+	directories, omission, err := a.selectDirectories(directories, credentials.CertificateFile)
+	if err != nil {
+		return nil, err
 	}
 	renewed := make([]IssuedIdentity, len(directories))
 	for index, directory := range directories {
@@ -67,17 +68,17 @@ func (a *Manager) RenewIdentities(directories []string, validity time.Duration) 
 		}
 		renewed[index] = IssuedIdentity{Name: leaf.Subject.CommonName, Directory: directory, NotAfter: leaf.NotAfter}
 	}
-	return renewed, nil
+	return renewed, omission
 }
 
 // RevokeIdentity permanently rejects every certificate with that name or, for a
 // node, its current keys. That costs the node's group an owner until the node is
-// replaced, so it requires allowNode.
-func (a *Manager) RevokeIdentity(ctx context.Context, name string, allowNode bool, confirm membership.ConfirmFunc) (warnings []string, err error) {
+// replaced, so it requires isForced, as does a name that the admin directory has not issued.
+func (a *Manager) RevokeIdentity(ctx context.Context, name string, isForced bool, confirm membership.ConfirmFunc) (warnings []string, err error) {
 	switch role := credentials.FromName(name).Role; {
 	case name == a.Identity.Name:
 		return nil, fmt.Errorf("identity %q is the one in use; issue administrator/NAME and copy its cert.pem and key.pem to the admin directory first", name)
-	case role == credentials.RoleNode && !allowNode:
+	case role == credentials.RoleNode && !isForced:
 		return nil, fmt.Errorf("revoking %s stops it until `qcmesh topology replace %[1]s`; check `qcmesh status --safe-to-stop %[1]s`, and pass --force to proceed", name)
 	case role == credentials.RoleNode:
 		id, err := a.ResolveNodeID(ctx, name)
@@ -86,7 +87,7 @@ func (a *Manager) RevokeIdentity(ctx context.Context, name string, allowNode boo
 		}
 		return a.RevokeNode(ctx, id, confirm)
 	}
-	if warnings, err = a.checkRevokedName(ctx, name); err != nil {
+	if warnings, err = a.checkRevokedName(ctx, name, isForced); err != nil {
 		return nil, err
 	}
 	if _, err := a.Apply(ctx, &registry.Update{Revocations: []string{name}}); err != nil {
@@ -110,7 +111,8 @@ func (a *Manager) RevokeIdentity(ctx context.Context, name string, allowNode boo
 }
 
 // checkRevokedName fails if name is only a lineage ID, because the revocation of a TLS name does not affect a signer.
-func (a *Manager) checkRevokedName(ctx context.Context, name string) (warnings []string, err error) {
+// Without isForced it also fails for an unknown name, because a mistyped one leaves the stolen identity in use.
+func (a *Manager) checkRevokedName(ctx context.Context, name string, isForced bool) (warnings []string, err error) {
 	state, err := a.FetchRegistry(ctx)
 	if err != nil {
 		return nil, err
@@ -123,8 +125,9 @@ func (a *Manager) checkRevokedName(ctx context.Context, name string) (warnings [
 	case isLineageID:
 		return nil, fmt.Errorf("%q is a lineage ID and not a TLS identity from this admin directory, so nothing was revoked; %s. "+
 			"If another copy of the admin directory issued that name, first run `qcmesh identity issue` for it here", name, advice)
-	case !isIssued:
-		return []string{fmt.Sprintf("this admin directory never issued the identity %q; check the spelling", name)}, nil
+	case !isIssued && !isForced && !state.Identities.IsRevoked(name):
+		return nil, fmt.Errorf("this admin directory never issued the identity %q, so nothing was revoked; check the spelling against the subject of its cert.pem, "+
+			"or pass --force if another copy of the directory issued it", name)
 	}
 	return nil, nil
 }

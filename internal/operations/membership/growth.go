@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
@@ -164,6 +165,11 @@ func (a *Manager) describeGrowth() *Growth {
 	if a.Mesh.CA.IsExternal() {
 		renewal = "`qcmesh identity request` and `install`"
 		result.Warnings = append(result.Warnings, "renew the nodes' certificates with "+renewal+", so that they state six owners")
+	} else if missing := slices.DeleteFunc(a.ListNodes(), func(id topology.NodeID) bool {
+		return atomicfile.IsPresent(config.GetNodeDirectory(a.Mesh.Directory, id))
+	}); len(missing) > 0 {
+		result.Warnings = append(result.Warnings, fmt.Sprintf("the mesh directory lacks %s, so their certificates do not state six owners yet; "+
+			"run %s, and copy each node's cert.pem to its host", FormatNodeList(missing), renewal))
 	} else if !a.Mesh.IsOnLoopback() {
 		result.Warnings = append(result.Warnings, "copy each node's renewed cert.pem to its host, which needs no restart")
 	}

@@ -17,7 +17,7 @@ def run_test(directory):
     if not os.environ.get("CONTROL"):
         mesh.run_command("ca", "add")
     results = [mesh.register_committee("eur", 1, create_signers("eur"), must_succeed=False),
-               mesh.run_command("identity", "revoke", "bank-7/payments", must_succeed=False)]
+               mesh.run_command("identity", "revoke", "bank-7/payments", "--force", must_succeed=False)]
     errors = [f"{' '.join(result.args[1:3])}: {result.stderr.strip().replace(directory, '')}" for result in results if result.returncode]
     return errors and f"expected exit status 0; actual: {errors}"
 

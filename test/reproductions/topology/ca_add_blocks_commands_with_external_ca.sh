@@ -12,7 +12,7 @@ done
 "$QCMESH" ca retire --force >/dev/null && start_nodes 0 1 2 3 4 || abort_setup "start"
 register_committee
 [ "${CONTROL:-}" = 1 ] || "$QCMESH" ca add >/dev/null || abort_setup "ca add"
-for command in status "registry apply registry.jsonl" "evidence list" "identity revoke bank-7" "restore --all --dry-run"; do
+for command in status "registry apply registry.jsonl" "evidence list" "identity revoke bank-7 --force" "restore --all --dry-run"; do
   output=$("$QCMESH" $command 2>&1) || record_failure "$command: $output"
 done
 print_result

@@ -35,7 +35,7 @@ def run_test(work_directory):
 
     verdicts = collect_verdicts("first", 1)
     run_verbose(operator, "status")
-    run_verbose(operator, "identity", "revoke", "bank/x", "--timeout", "5s")
+    run_verbose(operator, "identity", "revoke", "bank/x", "--force", "--timeout", "5s")
     if ACCEPT not in verdicts[1:]:
         run_verbose(operator, "authority", "rotate", *key_arguments, "--reinstate", format_nodes([2, 3, 4]), "--timeout", "10s")
         describe_nodes(mesh, NODES)

@@ -23,7 +23,7 @@ def run_test(work_directory):
     for node in NODES:
         shutil.copy(f"{backup}/admin/address-book.bin", f"{mesh.directory}/nodes/node-{node}")
     mesh.start_until_ready(range(10))
-    if mesh.run_command("identity", "revoke", "bank/payments", "--timeout", "10s", must_succeed=False).returncode == 0:
+    if mesh.run_command("identity", "revoke", "bank/payments", "--force", "--timeout", "10s", must_succeed=False).returncode == 0:
         return "the superseded key has changed the registry"
 
 
