@@ -442,6 +442,7 @@ Bugs:
 
 - [A rehearsal disabled a working committee, and a killed one could not be rerun](bugs/rehearsal-differs-and-cannot-be-rerun.md)
 - [The audit's backup lacked epochs that its checker expected](bugs/audit-backup-lacks-journaled-epochs.md)
+- [A backup was called current or valid although it was not](bugs/backup-reported-as-current.md)
 - [A backup's anchor skipped the anchorPath check](bugs/backup-anchor-skips-anchor-path-check.md)
 - [A booted backup outranked the surviving marker](bugs/booted-backup-outranks-marker.md)
 - [A booted backup passed the anchors](bugs/booted-backup-passes-anchor.md)

@@ -91,7 +91,7 @@ func newBackupVerifyCommand(global *globalOptions) *cobra.Command {
 	return &cobra.Command{
 		Use:   "verify DIR",
 		Short: "Check a backup, or snapshots of data/, without a mesh",
-		Long: "Check every hash, signature and proof of the backup in DIR, and every checksum of each copy of a node's data/ in or below DIR.\n" +
+		Long: "Check every hash, signature and proof of each backup, and every checksum of each copy of a node's data/, in or below DIR.\n" +
 			"It changes no file and starts nothing. Exit status 1 means damage, a store that is in use, or a proof, revocation or parent that the mesh has lost.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -105,7 +105,10 @@ func newBackupVerifyCommand(global *globalOptions) *cobra.Command {
 }
 
 func printBackupReport(w io.Writer, report *backup.Report) {
-	if summary := report.Backup; summary != nil {
+	for _, summary := range report.ListBackups() {
+		if summary != report.Backup {
+			fmt.Fprintf(w, "In %s:\n", escapeControlCharacters(summary.Directory))
+		}
 		fmt.Fprintf(w, "Backup of mesh %q with the genesis hash %x, current at %s (%s ago).\nAddress book version %d has %d nodes.\n",
 			summary.Mesh, summary.GenesisHash[:], summary.CurrentAt.Format(time.RFC3339), time.Since(summary.CurrentAt).Round(time.Second), summary.AddressBookVersion, summary.NodeCount)
 		fmt.Fprintln(w, "LOG\tENTRIES\tCOMMITTEES\tEPOCHS\tPROOFS\tREVOCATIONS")
@@ -156,7 +159,7 @@ func newBackupImportCommand(global *globalOptions) *cobra.Command {
 		return global.printResult(result, func(w io.Writer) {
 			fmt.Fprintf(w, "Added %d updates and %d proofs to the journal. The admin directory has address book version %d.\n", result.UpdateCount, result.ProofCount, result.AddressBookVersion)
 			for _, step := range result.NextSteps {
-				fmt.Fprintf(w, "The mesh may still lack them, because %s.\n", escapeControlCharacters(step))
+				fmt.Fprintf(w, "The mesh may still lack a part of the backup, because %s.\n", escapeControlCharacters(step))
 			}
 			if len(result.NextSteps) == 0 {
 				fmt.Fprintln(w, "The mesh has the backup's updates and proofs.")

@@ -40,6 +40,14 @@ func TestBackupSavesANodeRevocationAfterARollbackOfTheAddressBook(t *testing.T) 
 	saved, err := topology.OpenAddressBook(mesh.LoadNode(4).Genesis.Anchor, nil, []byte(readText(t, filepath.Join(directory, config.AddressBookFile))))
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "minimum key generation of node-4", saved.Nodes[4].Keys.MinGeneration, mesh.LoadNode(4).AddressBook.Nodes[4].Keys.MinGeneration)
+
+	meshtest.RunCommand(t, exitNegative, "backup", "verify", directory).RequireText("revokes for [node-5] are valid again")
+	mesh.RunCommand(exitSuccess, "backup", "import", directory).RequireText("revokes for [node-5] are valid again")
+	mesh.StartNodes(4)
+	mesh.StopNodes(5)
+	mesh.RunCommand(exitSuccess, "topology", "replace", "node-5")
+	mesh.RunCommand(exitSuccess, "backup", "create", directory)
+	verifyBackup(t, directory)
 }
 
 func TestLateImportTakesEffectOrNamesTheNextStep(t *testing.T) {
@@ -53,10 +61,10 @@ func TestLateImportTakesEffectOrNamesTheNextStep(t *testing.T) {
 	rollBackAndRestore()
 	committee.Epoch = rollEpochs(t, mesh)["eur"]
 	mesh.RunCommand(exitSuccess, "backup", "create", directory)
-	meshtest.RunCommand(t, exitNegative, "backup", "verify", directory).RequireText("lacks 4 facts of registry-1.jsonl", "qcmesh backup import")
+	meshtest.RunCommand(t, exitNegative, "backup", "verify", directory).RequireText("lacks 4 facts of", "registry-1.jsonl", "qcmesh backup import")
 
 	mesh.StopNodes(owners...)
-	mesh.RunCommand(exitSuccess, "backup", "import", directory).RequireText("The mesh may still lack them", "this command again")
+	mesh.RunCommand(exitSuccess, "backup", "import", directory).RequireText("The mesh may still lack", "this command again")
 	mesh.StartNodes(owners...)
 	mesh.RunCommand(exitSuccess, "backup", "import", directory).RequireText("The mesh has the backup's updates and proofs")
 	meshtest.RequireEqual(t, "weight", mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonBelowThreshold).Weight, 3)

@@ -41,6 +41,7 @@ func (b *Backup) Import(ctx context.Context, mesh *membership.Manager, acceptsSu
 		bookErr = fmt.Errorf("the journal has the backup's updates and proofs, but %s is not adopted: %w", filepath.Join(b.directory, config.AddressBookFile), err)
 	}
 	result.NextSteps, err = applyJournal(ctx, mesh.Mesh.Directory, mesh.Options)
+	result.NextSteps = append(result.NextSteps, b.listLostNodeRevocations(&mesh.Mesh.AddressBook)...)
 	return result, errors.Join(bookErr, err)
 }
 

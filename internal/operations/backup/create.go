@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -32,7 +33,8 @@ import (
 const (
 	lockName = ".lock"
 	// abandonedBookFormat names an address book that the mesh has not continued, by the start of its hash.
-	abandonedBookFormat = "address-book-%.8x.bin"
+	abandonedBookFormat  = "address-book-%.8x.bin"
+	abandonedBookPattern = "address-book-*.bin"
 	// refreshInterval is how often Follow advances Manifest.CurrentAt while the log does not change.
 	refreshInterval = 10 * time.Second
 )
@@ -56,6 +58,10 @@ type Writer struct {
 	genesis  registry.Genesis
 	// book is nil until one is saved.
 	book atomic.Pointer[savedBook]
+	// bookCurrentAt is a time at which the mesh had confirmed no address book change that book lacks.
+	bookCurrentAt atomic.Pointer[time.Time]
+	// checkedFiles has the metadata of each log file when it was last read or written. It belongs to the caller of saveLog.
+	checkedFiles map[string]fs.FileInfo
 }
 
 type savedBook struct {
@@ -71,16 +77,20 @@ func OpenWriter(directory string, reportProgress func(format string, arguments .
 	if err := atomicfile.MakeDirectory(directory, 0o700); err != nil {
 		return nil, err
 	}
-	w := &Writer{directory: directory, lock: fileowner.NewLock(filepath.Join(directory, lockName)), reportProgress: reportProgress}
+	w := &Writer{directory: directory, lock: fileowner.NewLock(filepath.Join(directory, lockName)), reportProgress: reportProgress, checkedFiles: map[string]fs.FileInfo{}}
 	if isLocked, err := w.lock.TryLock(); err != nil {
 		return nil, err
 	} else if !isLocked {
 		return nil, fmt.Errorf("another `qcmesh backup create` is writing to %s", directory)
 	}
 	if err := w.loadBackup(); err != nil && !errors.Is(err, ErrNoBackup) {
-		return nil, errors.Join(fmt.Errorf("%w; keep this backup, and create one in a new directory", err), w.Close())
+		return nil, errors.Join(adviseNewBackup(err), w.Close())
 	}
 	return w, nil
+}
+
+func adviseNewBackup(err error) error {
+	return fmt.Errorf("%w; keep this backup, and create one in a new directory", err)
 }
 
 // Close releases the directory.
@@ -106,7 +116,7 @@ func (w *Writer) loadBackup() error {
 		return err
 	}
 	for _, log := range manifest.Logs {
-		if w.genesis, err = log.getPrefix(w.directory).ReadEntries(func([]byte) error { return nil }); err != nil {
+		if w.genesis, err = w.readFile(log); err != nil {
 			return err
 		}
 		if err := manifest.checkGenesis(log.Name, w.genesis); err != nil {
@@ -118,11 +128,37 @@ func (w *Writer) loadBackup() error {
 		}
 	}
 	w.manifest.Store(manifest)
+	w.bookCurrentAt.Store(&manifest.CurrentAt)
 	return w.loadAddressBook()
 }
 
+// readFile checks the hash chain of log.
+func (w *Writer) readFile(log LogFile) (genesis registry.Genesis, err error) {
+	prefix := log.getPrefix(w.directory)
+	info, err := os.Stat(prefix.Path)
+	if err != nil {
+		return genesis, err
+	}
+	if genesis, err = prefix.ReadEntries(func([]byte) error { return nil }); err == nil {
+		w.checkedFiles[log.Name] = info
+	}
+	return genesis, err
+}
+
+// checkFile reads log again if another program may have changed its file.
+func (w *Writer) checkFile(log LogFile) error {
+	info, err := os.Stat(log.getPrefix(w.directory).Path)
+	if checked := w.checkedFiles[log.Name]; err == nil && os.SameFile(info, checked) && info.Size() == checked.Size() && info.ModTime().Equal(checked.ModTime()) {
+		return nil
+	}
+	if _, err := w.readFile(log); err != nil {
+		return adviseNewBackup(err)
+	}
+	return nil
+}
+
 func (w *Writer) loadAddressBook() error {
-	signed, book, err := readAddressBook(w.directory, w.genesis)
+	signed, book, err := readAddressBook(filepath.Join(w.directory, config.AddressBookFile), w.genesis)
 	if err == nil {
 		w.book.Store(&savedBook{book, signed})
 	} else if !errors.Is(err, fs.ErrNotExist) {
@@ -136,7 +172,10 @@ func (w *Writer) Update(ctx context.Context, exporter *Exporter) (Progress, erro
 	if _, err := w.saveLog(ctx, exporter, 0); err != nil {
 		return Progress{}, err
 	}
-	_, err := w.saveAddressBook(ctx, exporter)
+	if _, err := w.saveAddressBook(ctx, exporter); err != nil {
+		return Progress{}, err
+	}
+	_, err := w.saveLog(ctx, exporter, 0) // CurrentAt advances only once the address book is saved.
 	return w.getProgress(), err
 }
 
@@ -179,8 +218,25 @@ func (w *Writer) getBook() *savedBook {
 	return cmp.Or(w.book.Load(), &savedBook{AddressBook: new(topology.AddressBook)})
 }
 
-// saveAddressBook compares contents, because a mesh that was rolled back together with its admin directory reuses versions.
+// saveAddressBook also repairs the file of the saved book.
 func (w *Writer) saveAddressBook(ctx context.Context, exporter *Exporter) (isChanged bool, err error) {
+	startTime := time.Now().UTC()
+	if isChanged, err = w.adoptAddressBook(ctx, exporter); err != nil {
+		return false, err
+	}
+	path, signed := filepath.Join(w.directory, config.AddressBookFile), w.getBook().signed
+	if content, _ := os.ReadFile(path); !bytes.Equal(content, signed) {
+		w.reportProgress("warning: %s is missing or was changed; writing it again", path)
+		if err := atomicfile.WriteDurably(path, signed); err != nil {
+			return false, err
+		}
+	}
+	w.bookCurrentAt.Store(&startTime)
+	return isChanged, nil
+}
+
+// adoptAddressBook compares contents, because a mesh that was rolled back together with its admin directory reuses versions.
+func (w *Writer) adoptAddressBook(ctx context.Context, exporter *Exporter) (isChanged bool, err error) {
 	saved := w.getBook()
 	signed, err := exporter.FetchAddressBook(ctx, w.genesis.Anchor, saved.signed, saved.Version)
 	if err != nil || signed == nil {
@@ -209,7 +265,7 @@ func (w *Writer) saveAddressBook(ctx context.Context, exporter *Exporter) (isCha
 
 // describeLostRevocations returns the end of a sentence about abandoned, or "" if current has all of its revocations.
 func describeLostRevocations(current, abandoned *topology.AddressBook) string {
-	nodes := slices.DeleteFunc(current.ListMissingRevocations(abandoned), func(node topology.NodeID) bool { return !current.Has(node) })
+	nodes := slices.DeleteFunc(current.ListMissingRevocations(abandoned), func(node topology.NodeID) bool { return !current.Has(node) || current.Find(node).IsRetired() })
 	if len(nodes) == 0 {
 		return ""
 	}
@@ -231,7 +287,8 @@ func (w *Writer) saveLog(ctx context.Context, exporter *Exporter, maxAge time.Du
 		return false, err
 	}
 	isChanged = previous == nil || current != logs[len(logs)-1]
-	if !isChanged && startTime.Sub(previous.CurrentAt).Abs() < maxAge {
+	currentAt := slices.MinFunc([]time.Time{startTime, *w.bookCurrentAt.Load()}, time.Time.Compare)
+	if !isChanged && currentAt.Sub(previous.CurrentAt).Abs() < maxAge {
 		return false, nil
 	}
 	if index != len(logs)-1 && previous != nil {
@@ -241,7 +298,12 @@ func (w *Writer) saveLog(ctx context.Context, exporter *Exporter, maxAge time.Du
 	if index >= 0 {
 		logs = slices.Delete(logs, index, index+1)
 	}
-	next := &Manifest{Version: formatVersion, Mesh: w.genesis.Anchor.Mesh, GenesisHash: hashGenesis(w.genesis), CurrentAt: startTime, Logs: append(logs, current)}
+	next := &Manifest{Version: formatVersion, Mesh: w.genesis.Anchor.Mesh, GenesisHash: hashGenesis(w.genesis), CurrentAt: currentAt, Logs: append(logs, current)}
+	for _, log := range next.Logs {
+		if err := w.checkFile(log); err != nil {
+			return false, err
+		}
+	}
 	if err := next.write(w.directory); err != nil {
 		return false, err
 	}
@@ -283,6 +345,9 @@ func (w *Writer) extendAnyLog(ctx context.Context, exporter *Exporter, logs []Lo
 
 // extendFile durably replaces what follows the entries of log with those of writeEntries, or with none if that fails.
 func (w *Writer) extendFile(log LogFile, writeEntries func(*registryexport.Writer) error) (LogFile, error) {
+	if err := w.checkFile(log); err != nil {
+		return log, err
+	}
 	prefix := log.getPrefix(w.directory)
 	file, err := fileowner.OpenFile(prefix.Path, os.O_WRONLY, 0o600)
 	if err != nil {
@@ -297,7 +362,7 @@ func (w *Writer) extendFile(log LogFile, writeEntries func(*registryexport.Write
 		if err := writeEntries(writer); err != nil {
 			return log, err
 		}
-		return finishFile(log.Name, file, writer)
+		return w.finishFile(log.Name, file, writer)
 	}
 	extended, err := appendEntries(writeEntries)
 	if err != nil {
@@ -309,12 +374,15 @@ func (w *Writer) extendFile(log LogFile, writeEntries func(*registryexport.Write
 }
 
 // finishFile ends file with the checkpoint of writer, and syncs it.
-func finishFile(name string, file *os.File, writer *registryexport.Writer) (LogFile, error) {
+func (w *Writer) finishFile(name string, file *os.File, writer *registryexport.Writer) (LogFile, error) {
 	byteCount, err := file.Seek(0, io.SeekCurrent)
 	if err != nil {
 		return LogFile{}, err
 	}
 	if err := errors.Join(file.Truncate(byteCount), writer.WriteCheckpoint()); err != nil {
+		return LogFile{}, err
+	}
+	if w.checkedFiles[name], err = file.Stat(); err != nil {
 		return LogFile{}, err
 	}
 	return LogFile{Name: name, ByteCount: byteCount, Size: writer.Checkpoint.Size, HeadHash: writer.Checkpoint.Head}, file.Sync()
@@ -350,7 +418,7 @@ func (w *Writer) addLog(ctx context.Context, exporter *Exporter) (LogFile, error
 	if err := exporter.CopyEntries(ctx, page, writer, func() {}); err != nil {
 		return LogFile{}, err
 	}
-	added, err := finishFile(name, file.File, writer)
+	added, err := w.finishFile(name, file.File, writer)
 	if err != nil {
 		return LogFile{}, err
 	}

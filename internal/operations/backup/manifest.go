@@ -58,7 +58,7 @@ type Manifest struct {
 	Version     int    `json:"backupVersion"`
 	Mesh        string `json:"mesh"`
 	GenesisHash Hash   `json:"genesisHash"`
-	// CurrentAt is a time at which the mesh's log had no entry that the last of Logs lacks.
+	// CurrentAt is a time at which the mesh's log had no entry that the last of Logs lacks, and its address book no confirmed change that the saved one lacks.
 	CurrentAt time.Time `json:"currentAt"`
 	// Logs ends with the mesh's current log.
 	Logs []LogFile `json:"logs"`

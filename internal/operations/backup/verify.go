@@ -2,10 +2,7 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -15,16 +12,15 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-const (
-	progressInterval  = 3 * time.Second
-	dataDirectoryName = "data"
-)
+const progressInterval = 3 * time.Second
 
 // Report is the result of Verify.
 type Report struct {
 	IsValid bool `json:"valid"`
 	// Backup is nil if the directory has no intact output of a Writer.
 	Backup *Summary `json:"backup,omitempty"`
+	// NestedBackups lists the intact backups below the directory, each after those that contain it.
+	NestedBackups []*Summary `json:"nestedBackups,omitempty"`
 	// Snapshots lists the intact stores.
 	Snapshots []Snapshot `json:"snapshots"`
 	Problems  []string   `json:"problems"`
@@ -32,6 +28,7 @@ type Report struct {
 
 // Summary describes a backup.
 type Summary struct {
+	Directory          string       `json:"directory"`
 	Mesh               string       `json:"mesh"`
 	GenesisHash        Hash         `json:"genesisHash"`
 	CurrentAt          time.Time    `json:"currentAt"`
@@ -60,21 +57,30 @@ type Snapshot struct {
 	RecordCount int `json:"recordCount"`
 }
 
-// Verify checks the backup in directory, and each store in or below it. It changes no file, and starts and contacts no node.
+// Verify checks each backup and each store in or below directory. It changes no file, and starts and contacts no node.
 // It fails if there is neither.
 func Verify(ctx context.Context, directory string, reportProgress func(format string, arguments ...any)) (*Report, error) {
-	storePaths, err := findStores(directory)
+	directory = filepath.Clean(directory)
+	found, err := findCopies(directory)
 	if err != nil {
 		return nil, err
 	}
-	report := &Report{Snapshots: []Snapshot{}, Problems: []string{}}
-	switch backup, err := Read(ctx, directory, reportProgress); {
-	case err == nil:
-		report.addBackup(backup)
-	case !errors.Is(err, ErrNoBackup) || hasLogFile(directory):
-		report.addProblem("%v", err)
-	case len(storePaths) == 0:
-		return nil, fmt.Errorf("%w, and it has no copy of a node's data/", err)
+	if len(found.backupPaths)+len(found.storePaths) == 0 {
+		return nil, fmt.Errorf("%s %w, and it has no copy of a node's data/", directory, ErrNoBackup)
+	}
+	report, storePaths := &Report{Snapshots: []Snapshot{}, Problems: []string{}}, found.storePaths
+	for _, path := range found.danglingLinks {
+		report.addProblem("%s is a symbolic link whose target is missing", path)
+	}
+	for _, path := range found.backupPaths {
+		backup, err := Read(ctx, path, reportProgress)
+		if err != nil {
+			report.addProblem("%v", err)
+		} else if summary := report.summarizeBackup(backup); path == directory {
+			report.Backup = summary
+		} else {
+			report.NestedBackups = append(report.NestedBackups, summary)
+		}
 	}
 	progress := time.Tick(progressInterval)
 	for index, path := range storePaths {
@@ -98,25 +104,24 @@ func Verify(ctx context.Context, directory string, reportProgress func(format st
 	return report, context.Cause(ctx)
 }
 
-func hasLogFile(directory string) bool {
-	entries, _ := os.ReadDir(directory) // findStores has read it.
-	for _, entry := range entries {
-		if isLogName(entry.Name()) {
-			return true
-		}
-	}
-	return false
-}
-
 func (r *Report) addProblem(format string, arguments ...any) {
 	r.Problems = append(r.Problems, fmt.Sprintf(format, arguments...))
 }
 
-func (r *Report) addBackup(b *Backup) {
+// ListBackups returns Backup, unless it is nil, and NestedBackups.
+func (r *Report) ListBackups() []*Summary {
+	if r.Backup == nil {
+		return r.NestedBackups
+	}
+	return append([]*Summary{r.Backup}, r.NestedBackups...)
+}
+
+// summarizeBackup adds the problems of b to r.
+func (r *Report) summarizeBackup(b *Backup) *Summary {
 	manifest := b.manifest
-	r.Backup = &Summary{Mesh: manifest.Mesh, GenesisHash: manifest.GenesisHash, CurrentAt: manifest.CurrentAt, AddressBookVersion: b.book.Version, NodeCount: len(b.listAddresses())}
+	result := &Summary{Directory: b.directory, Mesh: manifest.Mesh, GenesisHash: manifest.GenesisHash, CurrentAt: manifest.CurrentAt, AddressBookVersion: b.book.Version, NodeCount: len(b.listAddresses())}
 	for index, history := range b.histories {
-		state := history.State
+		state, path := history.State, filepath.Join(b.directory, manifest.Logs[index].Name)
 		summary := LogSummary{
 			LogFile: manifest.Logs[index], CommitteeCount: len(state.Epochs.ListCommittees()), EpochCount: state.Epochs.CountRegisteredEpochs(),
 			ProofCount: len(state.Signers.ListEvidence()), RevocationCount: len(state.Identities.ListRevoked()),
@@ -124,18 +129,20 @@ func (r *Report) addBackup(b *Backup) {
 		summary.RevocationCount += history.CountRevokedIDs()
 		for _, event := range history.Events {
 			if event.Kind == registryexport.EventForgedUpdate {
-				r.addProblem("%s: entry %d: %s", summary.Name, event.RegistrySize-1, event.Message)
+				r.addProblem("%s: entry %d: %s", path, event.RegistrySize-1, event.Message)
 			}
 		}
 		if lost := registryexport.ListLostRestrictions(state, b.getCurrentHistory().State); len(lost) > 0 {
 			r.addProblem("the mesh's current log lacks %d facts of %s (%s), so signers or identities may count that must not; run `qcmesh backup import`",
-				len(lost), summary.Name, lost[0])
+				len(lost), path, lost[0])
 		}
-		r.Backup.Logs = append(r.Backup.Logs, summary)
+		result.Logs = append(result.Logs, summary)
 	}
+	r.Problems = append(r.Problems, b.listLostNodeRevocations(b.book)...)
+	return result
 }
 
-// checkOwner compares the owner of snapshot with the name of its node directory, and with the backup or the earlier snapshots.
+// checkOwner compares the owner of snapshot with the name of its node directory, and with the backup that contains it or else the earlier snapshots.
 func (r *Report) checkOwner(snapshot Snapshot) error {
 	if snapshot.Node == "" {
 		return nil
@@ -144,8 +151,10 @@ func (r *Report) checkOwner(snapshot Snapshot) error {
 		return fmt.Errorf("the store belongs to %s, expected %s", snapshot.Node, expected)
 	}
 	others := r.Snapshots
-	if r.Backup != nil {
-		others = []Snapshot{{Path: manifestName, GenesisHash: r.Backup.GenesisHash}}
+	for _, backup := range r.ListBackups() {
+		if relative, err := filepath.Rel(backup.Directory, snapshot.Path); err == nil && filepath.IsLocal(relative) {
+			others = []Snapshot{{Path: filepath.Join(backup.Directory, manifestName), GenesisHash: backup.GenesisHash}}
+		}
 	}
 	for _, other := range others {
 		if other.GenesisHash != (Hash{}) && other.GenesisHash != snapshot.GenesisHash {
@@ -153,37 +162,6 @@ func (r *Report) checkOwner(snapshot Snapshot) error {
 		}
 	}
 	return nil
-}
-
-// findStores returns directory if it has a store, and otherwise the stores below it. It
-// includes a node's data directory that has none, because that copy has failed.
-func findStores(directory string) (paths []string, err error) {
-	// The separator makes the walk follow a link at its root.
-	err = filepath.WalkDir(directory+string(filepath.Separator), func(path string, entry fs.DirEntry, err error) error {
-		if err != nil {
-			return err
-		}
-		if entry.Name() == "lost+found" {
-			return fs.SkipDir
-		}
-		if info, err := os.Stat(path); entry.Type().IsRegular() || err == nil && !info.IsDir() {
-			return nil
-		}
-		path = filepath.Clean(path)
-		_, nodeErr := topology.ParseNodeID(filepath.Base(filepath.Dir(path)))
-		isStore, err := storage.HasStoreFiles(path)
-		if !isStore && (nodeErr != nil || entry.Name() != dataDirectoryName) {
-			if errors.Is(err, fs.ErrNotExist) { // A dangling link, or a Writer's temporary file.
-				return nil
-			}
-			return err
-		}
-		if paths = append(paths, path); entry.IsDir() {
-			return fs.SkipDir
-		}
-		return nil
-	})
-	return paths, err
 }
 
 func verifySnapshot(ctx context.Context, path string, reportCount func(recordCount int)) (Snapshot, error) {

@@ -11,7 +11,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/parallel"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 func listAddresses(book *topology.AddressBook) []topology.Address {
@@ -120,7 +119,7 @@ func (m *Mesh) UpdateClientDirectory() error {
 		return err
 	}
 	if directory := GetClientDirectory(m.Directory); atomicfile.IsPresent(directory) {
-		return m.writeClientSettings(directory, credentials.RoleClient)
+		return m.writeClientSettings(directory)
 	}
 	return nil
 }

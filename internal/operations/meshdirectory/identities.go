@@ -30,7 +30,7 @@ func (m *Mesh) IssueClient(directory, name string) error {
 		if err := m.writeRevokedNodes(directory); err != nil {
 			return err
 		}
-		if err := m.writeClientSettings(directory, credentials.FromName(name).Role); err != nil {
+		if err := m.writeClientSettings(directory); err != nil {
 			return err
 		}
 		// The key is the last file, so an interrupted call can be repeated.

@@ -85,11 +85,9 @@ func HasAdminDirectory(meshDirectory string) bool {
 	return atomicfile.IsPresent(filepath.Join(GetAdminDirectory(meshDirectory), config.SettingsFile))
 }
 
-func (m *Mesh) writeClientSettings(clientDirectory string, role credentials.Role) error {
+func (m *Mesh) writeClientSettings(clientDirectory string) error {
 	settings := clientSettings{Replicas: m.Genesis.Replicas}
-	if role != credentials.RoleClient {
-		settings.Genesis = &genesisSettings{m.Genesis.Anchor.Mesh, m.Genesis.Anchor.PublicKey, m.Genesis.Anchor.RecoveryKey, m.Genesis.GroupCount}
-	}
+	settings.Genesis = &genesisSettings{m.Genesis.Anchor.Mesh, m.Genesis.Anchor.PublicKey, m.Genesis.Anchor.RecoveryKey, m.Genesis.GroupCount}
 	for _, id := range m.AddressBook.ListMembers() {
 		if address := m.AddressBook.Find(id); !address.IsRetired() {
 			settings.Endpoints = append(settings.Endpoints, address.API)

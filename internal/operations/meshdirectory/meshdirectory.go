@@ -41,7 +41,7 @@ type clientSettings struct {
 	Endpoints []string `json:"endpoints"`
 	// Replicas is the initial group size.
 	Replicas int `json:"replicas"`
-	// Genesis is present for an auditor or an administrator.
+	// Genesis is for an auditor or an administrator. Every role has it, so that one file serves all identities.
 	Genesis *genesisSettings `json:"genesis,omitempty"`
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 // genesisSettings lets an auditor or an administrator verify the registry log without the admin directory.
@@ -26,10 +27,16 @@ func LoadReaderMesh(meshDirectory string) (*Mesh, error) {
 	if err := config.ReadSettings(directory, &settings); err != nil {
 		return nil, fmt.Errorf("load the mesh in directory %s: %w", meshDirectory, err)
 	}
+	tlsCredentials, err := credentials.LoadCredentials(directory)
+	if err != nil {
+		return nil, err
+	}
+	if tlsCredentials.Identity().Role == credentials.RoleClient {
+		return nil, fmt.Errorf("this command needs %s, or an identity from `qcmesh identity issue auditor/NAME` in %s", GetAdminDirectory(meshDirectory), directory)
+	}
 	genesis := settings.Genesis
 	if genesis == nil {
-		return nil, fmt.Errorf("this command needs %s, or an identity from `qcmesh identity issue auditor/NAME` in %s; %s lacks the field \"genesis\"",
-			GetAdminDirectory(meshDirectory), directory, filepath.Join(directory, config.SettingsFile))
+		return nil, fmt.Errorf("%s lacks the field \"genesis\"; take the file from a directory that `qcmesh identity issue` has written with this release", filepath.Join(directory, config.SettingsFile))
 	}
 	if err := config.ValidateNodeCount(genesis.InitialGroupCount*settings.Replicas, settings.Replicas); err != nil {
 		return nil, fmt.Errorf("%s: %w", filepath.Join(directory, config.SettingsFile), err)
