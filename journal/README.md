@@ -514,6 +514,7 @@ Bugs:
 - [A seal after a restore was forgotten](bugs/seal-after-restore-is-forgotten.md)
 - [A replay mixed an abandoned log with the current one](bugs/replay-mixes-histories.md)
 - [The advised restore lost the backup's quarantines](bugs/restore-without-import.md)
+- [A restore replayed a rehearsal's parents if most owners had them](bugs/majority-of-rehearsed-archives.md)
 - [A restore missed the proofs in moved anchor directories](bugs/restore-misses-moved-anchors.md)
 - [A restore did not replay the seal of an earlier restore](bugs/restore-omits-earlier-seal.md)
 - [A stored restore order vouched for an abandoned log](bugs/restore-order-outlives-its-log.md)

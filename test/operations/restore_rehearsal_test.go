@@ -341,7 +341,8 @@ func TestRestoreAsksForALateParentThatOnlyAMinorityHas(t *testing.T) {
 	}
 }
 
-func TestRestoreNeedsNoConfirmationForALateParent(t *testing.T) {
+// A rehearsal on copies of all machines leaves the same files, so no number of holders shows that a parent is real.
+func TestRestoreAsksForALateParentThatEveryOwnerHas(t *testing.T) {
 	t.Parallel()
 	for _, source := range []string{"archives", "stale disks"} {
 		t.Run(source, func(t *testing.T) {
@@ -356,7 +357,8 @@ func TestRestoreNeedsNoConfirmationForALateParent(t *testing.T) {
 			} else {
 				startStaleDisksWithoutArchives(t, mesh)
 			}
-			meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "restore", "--all")
+			meshtest.RunCommand(t, exitError, "--directory", oldCopy, "restore", "--all").RequireText("--confirm-log node-")
+			meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "restore", "--all", confirmRegistryOwners)
 			mesh.RequireReason(meshtest.SignFirst(registerNextEpoch(mesh, committee), 1), certificate.ReasonBelowThreshold)
 		})
 	}

@@ -138,7 +138,7 @@ func TestRevocationSurvivesARestoreFromAnOldAdminDirectoryAndRetention(t *testin
 	rollBack()
 	waitForAnswers(t, mesh)
 	// Only received-updates/ has the revocation.
-	meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "restore", "--all").RequireText("replayed 1 updates")
+	meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "restore", "--all", confirmRegistryOwners).RequireText("replayed 1 updates")
 
 	next := registerNextEpoch(mesh, committee)
 	mesh.RunCommand(exitSuccess, "registry", "prune", "--older-than", "0", "--yes")

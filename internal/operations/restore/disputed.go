@@ -38,8 +38,8 @@ type archivedUpdate struct {
 	// holders has the slots of the owners with any file of it, and loggers those whose logs have held it.
 	holders, loggers bitset.Set
 	// logSize is the size of the shortest log that may have it.
-	logSize                         uint64
-	isSuperseded, onlyLowersWeights bool
+	logSize      uint64
+	isSuperseded bool
 }
 
 // checkDisputedUpdates fails unless each disputed update is in the longest checked log, or one of its holders is in options.ConfirmedLogs.
@@ -60,7 +60,7 @@ func (a *Restorer) checkDisputedUpdates(ctx context.Context, statuses []meshclie
 	for hash, update := range s.updates {
 		isConfirmed := slices.ContainsFunc(s.listOwners(update.holders), func(owner topology.NodeID) bool { return slices.Contains(options.ConfirmedLogs, owner) })
 		isIgnored := update.isSuperseded && update.loggers.Count() < a.Layout.Majority()
-		if isIgnored || !a.needsConfirmation(update.onlyLowersWeights, update.holders.Count()) || isConfirmed || index.UpdateNames[hash] != "" {
+		if isIgnored || isConfirmed || index.UpdateNames[hash] != "" {
 			delete(s.updates, hash)
 			usesConfirmation = usesConfirmation || isConfirmed
 		}
@@ -80,22 +80,10 @@ func (a *Restorer) checkDisputedUpdates(ctx context.Context, statuses []meshclie
 	return usesConfirmation, s.checkUndisputed()
 }
 
-// needsConfirmation reports whether an update with facts, which holderCount registry owners have, needs the operator's word.
-// A new parent or the revocation of a signer only lowers weights. But it is permanent, so it needs a majority, which every chosen update once had.
-func (a *Restorer) needsConfirmation(onlyLowersWeights bool, holderCount int) bool {
-	return !onlyLowersWeights || holderCount < a.Layout.Majority()
-}
-
 // hasFacts is false for the updates that commands send to wait for a barrier or to announce a key. No replay repeats a restore.
 func hasFacts(update registry.Update) bool {
 	update.Restores = nil
 	return !bytes.Equal(codec.Append(nil, &update), codec.Append(nil, new(registry.Update)))
-}
-
-func onlyLowersWeights(update registry.Update) bool {
-	update.RevokedSigners = nil
-	update.Lineage = slices.DeleteFunc(slices.Clone(update.Lineage), func(declaration registry.Declaration) bool { return !declaration.HasPublicKey() })
-	return !hasFacts(update)
 }
 
 // addPage ignores damaged files, which collectReceivedFiles reports.
@@ -126,7 +114,7 @@ func (s *archiveSurvey) findUpdate(signed authority.Signed) *archivedUpdate {
 	if s.updates[hash] == nil && s.index.UpdateNames[hash] == "" {
 		var update registry.Update
 		if s.admin.Mesh.Genesis.Anchor.Open(signed, &update) == nil && hasFacts(update) {
-			s.updates[hash] = &archivedUpdate{logSize: 1, isSuperseded: !s.admin.Mesh.HasCurrentSignature(signed), onlyLowersWeights: onlyLowersWeights(update)}
+			s.updates[hash] = &archivedUpdate{logSize: 1, isSuperseded: !s.admin.Mesh.HasCurrentSignature(signed)}
 		}
 	}
 	return s.updates[hash]

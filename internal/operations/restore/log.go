@@ -130,21 +130,9 @@ func (p *logApprover) countUnknownUpdates(ctx context.Context, statuses []meshcl
 			return 0, err
 		}
 		var update registry.Update
-		if p.admin.Mesh.Genesis.Anchor.Open(signed, &update) != nil ||
-			hasFacts(update) && p.admin.needsConfirmation(onlyLowersWeights(update), p.countHolders(statuses, reader, logged.LogSize)) {
+		if p.admin.Mesh.Genesis.Anchor.Open(signed, &update) != nil || hasFacts(update) {
 			count++
 		}
 	}
 	return count, nil
-}
-
-// countHolders counts the registry owners whose log has the first logSize entries of reader's.
-func (p *logApprover) countHolders(statuses []meshclient.StatusReply, reader *admin.LogReader, logSize uint64) (count int) {
-	for _, status := range statuses {
-		checkpoint := status.Response.Checkpoint
-		if p.admin.Layout.Group(status.Node) == topology.RegistryGroup && checkpoint.GetSize() >= logSize && admin.ContainsCheckpoint(reader.State, checkpoint) {
-			count++
-		}
-	}
-	return count
 }
