@@ -55,8 +55,10 @@ type ListScope struct {
 }
 
 // followsRestores reports whether all selected releases are later than those that a restore may have lost.
-func (s *ListScope) followsRestores(state *registry.State) bool {
-	return s.Since.After(time.Unix(0, int64(min(findLatestRestoreID(state), math.MaxInt64))).Add(meshdirectory.ClockTolerance))
+// orderTime is the journal's time of the last restore by the nodes' clocks, or zero.
+func (s *ListScope) followsRestores(state *registry.State, orderTime time.Time) bool {
+	return s.Since.After(orderTime.Add(meshdirectory.ClockTolerance)) &&
+		s.Since.After(time.Unix(0, int64(min(findLatestRestoreID(state), math.MaxInt64))).Add(meshdirectory.ClockTolerance))
 }
 
 // findLatestRestoreID returns 0 if no group was ever restored.
@@ -79,17 +81,21 @@ func (a *Reporter) AssessCompleteness(ctx context.Context, state *registry.State
 	if err := a.SyncRegistry(ctx, state); err != nil {
 		return err
 	}
+	var orderTime time.Time
 	if a.IsReader {
 		result.RolledBack = !a.advanceSeenLog(seen, state)
 	} else {
 		if journalErr == nil {
 			journalErr = cmp.Or(a.CheckRollbackRestored(index, state), index.CheckReplayed(state))
 		}
+		if journalErr == nil {
+			orderTime, journalErr = a.Journal.ReadLatestOrderTime()
+		}
 		if result.RolledBack = errors.Is(journalErr, journal.ErrRolledBack); journalErr != nil && !result.RolledBack {
 			result.JournalError = journalErr.Error()
 		}
 	}
-	countsRestores := !scope.followsRestores(state)
+	countsRestores := !scope.followsRestores(state, orderTime)
 	countsPrunes := result.PrunedThrough.IsZero() || scope.Since.UnixMilli() <= result.PrunedThrough.UnixMilli()
 	result.MayLackEpochs = countsRestores && state.Epochs.MayLackEpochs() && scope.CouldSelectLostEpochs
 	restored := restoredPrunes{}

@@ -44,6 +44,7 @@ type orderRecord struct {
 	BootIDs map[topology.NodeID]uint64 `json:"bootIds,omitempty"`
 	// PlanTime is when BootIDs was filled. Earlier releases omit it.
 	PlanTime time.Time `json:"planTime,omitzero"`
+	journal.OrderTime
 	// minNextEpochID exceeds the epoch IDs of those nodes' orphans.
 	minNextEpochID uint32
 }
@@ -220,6 +221,9 @@ func (a *Restorer) chooseOrder(ctx context.Context, statuses []meshclient.Status
 	for _, status := range statuses {
 		id, incarnation = max(id, status.Response.GetRestoreId()), max(incarnation, status.Response.GetIncarnation())
 		chosen.BootIDs[status.Node], chosen.minNextEpochID = status.Response.GetBootId(), max(chosen.minNextEpochID, status.Response.GetMinNextEpochId())
+	}
+	if clocks := meshclient.ListClocks(statuses); len(clocks) > 0 {
+		chosen.NodeTime = clocks[len(clocks)/2]
 	}
 	for _, owner := range owners {
 		saved, err := meshclient.CallAny(ctx, &a.Observer, []topology.NodeID{owner}, meshclient.NodeClient.ListReceivedUpdates, &qcmeshv1.ListReceivedUpdatesRequest{OmitFiles: true})
