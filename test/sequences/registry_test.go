@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os/exec"
 	"strings"
+	"testing"
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -118,12 +119,21 @@ func (o *operator) declareLateParent() {
 func (o *operator) storeEvidence() {
 	c := o.registerCommittee()
 	signers := &c.getLatestEpoch().Committee
-	meshtest.WaitUntil(o.t, func() error {
+	waitForQuarantine(o.t, func() *certificate.Result {
 		result, err := o.model.clients[0].Verify(meshtest.NewContext(o.t), meshtest.SignConflict(signers, 1))
 		meshtest.RequireNoError(o.t, err)
 		meshtest.RequireConflictRefusal(o.t, result, signers, 1)
+		return result
+	})
+	c.hasLostQuorum = true
+}
+
+// waitForQuarantine calls submitConflict until its result has the stored proofs.
+func waitForQuarantine(t *testing.T, submitConflict func() *certificate.Result) {
+	t.Helper()
+	meshtest.WaitUntil(t, func() error {
 		quarantinedCount := 0
-		for _, signer := range result.Signers {
+		for _, signer := range submitConflict().Signers {
 			if signer.Status == certificate.SignerStatusQuarantined {
 				quarantinedCount++
 			}
@@ -133,5 +143,4 @@ func (o *operator) storeEvidence() {
 		}
 		return nil
 	})
-	c.hasLostQuorum = true
 }

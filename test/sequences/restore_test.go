@@ -7,10 +7,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/operations/restore"
 	"github.com/wilhaven/qcmesh/internal/testtools/chaos"
@@ -98,16 +100,7 @@ func (o *operator) restoreGroups(selectionFlag string, groups ...topology.GroupI
 	if o.random.IntN(2) == 0 {
 		o.rollBackJournal()
 	}
-	meshtest.WaitUntil(o.t, func() error {
-		for _, group := range observer.FetchStatus(o.t.Context()).Groups {
-			for _, node := range group.Nodes {
-				if node.Error != "" {
-					return fmt.Errorf("%s does not answer: %s", node.ID, node.Error)
-				}
-			}
-		}
-		return nil
-	})
+	waitForAnswers(o.t, observer)
 	var names []string
 	for _, id := range o.listNodes() {
 		names = append(names, id.String())
@@ -121,4 +114,18 @@ func (o *operator) restoreGroups(selectionFlag string, groups ...topology.GroupI
 	o.mayJournalBeOld = false
 	o.unusedEpoch = max(o.unusedEpoch, result.UnusedEpoch)
 	o.registerNextEpochs()
+}
+
+func waitForAnswers(t *testing.T, observer *admin.Admin) {
+	t.Helper()
+	meshtest.WaitUntil(t, func() error {
+		for _, group := range observer.FetchStatus(t.Context()).Groups {
+			for _, node := range group.Nodes {
+				if node.Error != "" {
+					return fmt.Errorf("%s does not answer: %s", node.ID, node.Error)
+				}
+			}
+		}
+		return nil
+	})
 }

@@ -14,8 +14,9 @@ import (
 )
 
 var (
-	seedRange = flag.String("seeds", "1-2", "`FIRST-LAST` seeds to run")
-	stepCount = flag.Int("steps", len(steps), "number of steps per seed")
+	seedRange     = flag.String("seeds", "1-2", "`FIRST-LAST` seeds to run")
+	stepCount     = flag.Int("steps", len(steps), "number of steps per seed")
+	factStepCount = flag.Int("fact-steps", len(factSteps)+2, "number of steps per seed in TestFactsOutliveOmittedAndLateSteps")
 )
 
 var steps = []struct {
@@ -64,12 +65,20 @@ type operator struct {
 
 func TestMain(m *testing.M) { meshtest.Main(m) }
 
-func TestPromisesHoldAfterEachCommand(t *testing.T) {
+func listSeeds(t *testing.T) (seeds []uint64) {
+	t.Helper()
 	var firstSeed, lastSeed uint64
 	if _, err := fmt.Sscanf(*seedRange, "%d-%d", &firstSeed, &lastSeed); err != nil || firstSeed > lastSeed {
 		t.Fatalf("-seeds is %q, expected a range such as 1-200", *seedRange)
 	}
 	for seed := firstSeed; seed <= lastSeed; seed++ {
+		seeds = append(seeds, seed)
+	}
+	return seeds
+}
+
+func TestPromisesHoldAfterEachCommand(t *testing.T) {
+	for _, seed := range listSeeds(t) {
 		for _, replicas := range []int{5, 6} {
 			t.Run(fmt.Sprintf("seed-%d/replicas-%d", seed, replicas), func(t *testing.T) {
 				t.Parallel()
