@@ -516,6 +516,7 @@ Bugs:
 - [The advised restore lost the backup's quarantines](bugs/restore-without-import.md)
 - [A restore replayed a rehearsal's parents if most owners had them](bugs/majority-of-rehearsed-archives.md)
 - [A restore from a slow clock hid lost acceptances](bugs/restore-with-slow-clock.md)
+- [A disk that returned after a restore lost its revocations](bugs/late-disk-loses-revocation.md)
 - [A restore missed the proofs in moved anchor directories](bugs/restore-misses-moved-anchors.md)
 - [A restore did not replay the seal of an earlier restore](bugs/restore-omits-earlier-seal.md)
 - [A stored restore order vouched for an abandoned log](bugs/restore-order-outlives-its-log.md)

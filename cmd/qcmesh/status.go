@@ -18,7 +18,7 @@ func newStatusCommand(global *globalOptions) *cobra.Command {
 		Use:   "status",
 		Short: "Show each group's health, or whether a node, a host or a site is safe to stop",
 		Long: "Show each group's health. The exit status is 1 if a group has no ready majority or the\n" +
-			"registry has a split view or needs a restore. With --safe-to-stop it is 0 for yes and 1 for no.",
+			"registry has a split view, needs a restore or lacks a fact that a node has. With --safe-to-stop it is 0 for yes and 1 for no.",
 		Args: cobra.NoArgs,
 	}
 	command.Flags().StringVar(&stoppedName, "safe-to-stop", "", "check that every group can decide without the node, host or site of this `name`, and let it recover")
@@ -96,6 +96,10 @@ func printStatus(w io.Writer, status *meshclient.Status) {
 				fmt.Fprintf(w, "%s at %s waits for `qcmesh resume` or `qcmesh restore`\n", node.ID, node.Endpoint)
 			} else if !node.Ready {
 				fmt.Fprintf(w, "%s at %s waits for %s\n", node.ID, node.Endpoint, node.WaitingFor)
+			}
+			if node.MissingFact != "" {
+				fmt.Fprintf(w, "%s has a fact from before a restore that the registry lacks: %s. Apply it again or, if it is from a test, delete that file and restart the node.\n",
+					node.ID, escapeControlCharacters(node.MissingFact))
 			}
 			if node.ConnectionRefusal != "" {
 				fmt.Fprintf(w, "%s at %s has refused a client in the last five minutes: %s\n", node.ID, node.Endpoint, node.ConnectionRefusal)

@@ -36,6 +36,8 @@ type receivedState struct {
 	bookVersion uint64
 	// saved is the log prefix whose entries have files. It is nil until the directory has been read.
 	saved *registry.Checkpoint
+	// searchedRestoreID is that of the last findAbandonedUpdates.
+	searchedRestoreID uint64
 }
 
 // startSavingReceived must precede the start of the event loop.
@@ -44,7 +46,7 @@ func (s *server) startSavingReceived(ctx context.Context) {
 	go func() {
 		for hasFailed := false; ; {
 			var retry <-chan time.Time
-			err := errors.Join(s.saveLoggedEntries(ctx), s.saveAddressBook(ctx))
+			err := errors.Join(s.saveLoggedEntries(ctx), s.saveAddressBook(ctx), s.findAbandonedUpdates(ctx))
 			if err != nil {
 				retry = time.After(saveRetryDelay)
 			}

@@ -29,6 +29,9 @@ func (s *server) GetStatus(ctx context.Context, request *qcmeshv1.GetStatusReque
 	}
 	status, err := callLoop(ctx, s, func(v *protocol.Verifier, done func(*qcmeshv1.GetStatusResponse, error)) {
 		status := verifierstatus.Describe(v, s.loop.IsDiskStalled())
+		if status.Ready {
+			status.MissingFact = s.describeAbandonedUpdate(v.Registry)
+		}
 		if status.UnresponsivePeers = unresponsivePeers; !request.GetProbePeers() {
 			status.UnresponsivePeers = s.loop.ListUnresponsivePeers()
 		}

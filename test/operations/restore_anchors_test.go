@@ -1,11 +1,13 @@
 package operations
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
@@ -80,4 +82,31 @@ func TestRestoreTakesTheFourthReleasesDefaultForNoDeclaration(t *testing.T) {
 	mesh.SetAnchorDirectory("../../anchors", mesh.ListOwners(0)...)
 	mesh.StartNodes(mesh.ListOwners(0)...)
 	mesh.RunCommand(exitSuccess, "restore", "--all")
+}
+
+func TestStatusNamesARevocationThatReturnsAfterARestore(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 6)
+	committee, files := mesh.RegisterCommittee("eur"), t.TempDir()
+	rollBackAndRestore := backUpMesh(t, mesh)
+	applyRevocation(mesh, committee.GetMemberID(0))
+	meshtest.WaitUntil(t, func() error {
+		if paths, _ := filepath.Glob(filepath.Join(getReceivedDirectory(mesh, 5), "*.entry")); len(paths) < 2 {
+			return fmt.Errorf("node-5 has saved %d entries, expected 2", len(paths))
+		}
+		return nil
+	})
+	mesh.StopNodes(5)
+	meshtest.RequireNoError(t, meshdirectory.ReplaceDirectory(files, getReceivedDirectory(mesh, 5)))
+	mesh.StartNodes(5)
+	rollBackAndRestore()
+	mesh.RunCommand(exitSuccess, "status")
+
+	mesh.StopNodes(5)
+	meshtest.RequireNoError(t, meshdirectory.ReplaceDirectory(getReceivedDirectory(mesh, 5), files))
+	mesh.StartNodes(5)
+	mesh.WaitForStatus(func(node meshclient.NodeStatus) bool { return node.MissingFact != "" }, 5)
+	mesh.RunCommand(exitNegative, "status").RequireText(committee.GetMemberID(0), "Apply it again")
+	applyRevocation(mesh, committee.GetMemberID(0))
+	mesh.WaitForStatus(func(node meshclient.NodeStatus) bool { return node.Ready && node.MissingFact == "" }, 5)
 }

@@ -46,6 +46,7 @@ type NodeStatus struct {
 	WaitingFor           string `json:"waitingFor,omitempty"`
 	CertificateFileError string `json:"certificateFileError,omitempty"`
 	ConnectionRefusal    string `json:"connectionRefusal,omitempty"`
+	MissingFact          string `json:"missingFact,omitempty"`
 	KnownStale           bool   `json:"knownStale"`
 	VotesEarly           bool   `json:"votesEarly"`
 	NeedsResume          bool   `json:"needsResume"`
@@ -102,10 +103,12 @@ type Status struct {
 	Notes []string `json:"notes,omitempty"`
 }
 
-// IsAvailable reports whether every group decides, the registry log needs no restore, and no split view is known.
+// IsAvailable reports whether every group decides, the registry log needs no restore and lacks no fact that a node has, and no split view is known.
 func (s *Status) IsAvailable() bool {
 	return s.Registry != SplitView && s.AddressBookError == "" &&
-		!slices.ContainsFunc(s.Groups, func(group GroupStatus) bool { return group.Health == Unavailable || group.NeedsRestore })
+		!slices.ContainsFunc(s.Groups, func(group GroupStatus) bool {
+			return group.Health == Unavailable || group.NeedsRestore || slices.ContainsFunc(group.Nodes, func(node NodeStatus) bool { return node.MissingFact != "" })
+		})
 }
 
 // FetchStatus asks every node of the newest address book. It omits the retired groups.
@@ -151,7 +154,7 @@ func (o *Observer) SummarizeGroup(owners []StatusReply) GroupStatus {
 			CertificateFileError: response.GetCertificateFileError(), ConnectionRefusal: response.GetConnectionRefusal(),
 			FreeDiskBytes: response.GetFreeDiskBytes(), UsedDiskBytes: response.GetUsedDiskBytes(),
 			SnapshotSignals: response.GetSnapshotSignals(), AnchorDeclared: response.GetAnchorDeclared(), DiskTrust: response.GetDiskTrust(),
-			NeedsResume: response.GetNeedsResume(), NeedsRestore: response.GetNeedsRestore(),
+			NeedsResume: response.GetNeedsResume(), NeedsRestore: response.GetNeedsRestore(), MissingFact: response.GetMissingFact(),
 		}
 		if owner.Err != nil {
 			node.Error = owner.Err.Error()

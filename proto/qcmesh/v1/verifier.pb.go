@@ -2898,6 +2898,9 @@ type GetStatusResponse struct {
 	KeyRevocations []*KeyRevocation `protobuf:"bytes,32,rep,name=key_revocations,json=keyRevocations,proto3" json:"key_revocations,omitempty"`
 	// Why the node cannot use the TLS files on its disk, if it cannot.
 	CertificateFileError string `protobuf:"bytes,33,opt,name=certificate_file_error,json=certificateFileError,proto3" json:"certificate_file_error,omitempty"`
+	// A revocation or a parent that the node has kept from before a restore, and
+	// that the registry lacks.
+	MissingFact string `protobuf:"bytes,210,opt,name=missing_fact,json=missingFact,proto3" json:"missing_fact,omitempty"`
 	// Names the limit at which the node has refused a client in the last five
 	// minutes, if it has.
 	ConnectionRefusal string `protobuf:"bytes,130,opt,name=connection_refusal,json=connectionRefusal,proto3" json:"connection_refusal,omitempty"`
@@ -3137,6 +3140,13 @@ func (x *GetStatusResponse) GetKeyRevocations() []*KeyRevocation {
 func (x *GetStatusResponse) GetCertificateFileError() string {
 	if x != nil {
 		return x.CertificateFileError
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetMissingFact() string {
+	if x != nil {
+		return x.MissingFact
 	}
 	return ""
 }
@@ -3802,7 +3812,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1b\n" +
-	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\xdf\f\n" +
+	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\x83\r\n" +
 	"\x11GetStatusResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x125\n" +
@@ -3835,7 +3845,8 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\rpeer_protocol\x18\x1e \x01(\tR\fpeerProtocol\x12%\n" +
 	"\x0ekey_generation\x18\x1f \x01(\x04R\rkeyGeneration\x12A\n" +
 	"\x0fkey_revocations\x18  \x03(\v2\x18.qcmesh.v1.KeyRevocationR\x0ekeyRevocations\x124\n" +
-	"\x16certificate_file_error\x18! \x01(\tR\x14certificateFileError\x12.\n" +
+	"\x16certificate_file_error\x18! \x01(\tR\x14certificateFileError\x12\"\n" +
+	"\fmissing_fact\x18\xd2\x01 \x01(\tR\vmissingFact\x12.\n" +
 	"\x12connection_refusal\x18\x82\x01 \x01(\tR\x11connectionRefusal\x12#\n" +
 	"\rneeds_restore\x18\" \x01(\bR\fneedsRestore\x12:\n" +
 	"\fobservations\x18( \x03(\v2\x16.qcmesh.v1.ObservationR\fobservations\x12&\n" +
