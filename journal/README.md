@@ -470,6 +470,7 @@ Decisions:
 - [Restore IDs ran ahead of the clock](decisions/restore-ids.md)
 - [The dry run of a restore hid its scope](decisions/restore-plan.md)
 - [Which of two logs a replay follows, and when an import takes effect](decisions/abandoned-logs-and-late-imports.md)
+- [A newer disk that starts after a false `resume` is set aside](decisions/newer-disk-after-false-resume.md)
 - [A restore replays only what is known to be real](decisions/restore-replays-only-known-facts.md)
 
 Bugs:
@@ -517,6 +518,8 @@ Bugs:
 - [A restore replayed a rehearsal's parents if most owners had them](bugs/majority-of-rehearsed-archives.md)
 - [A restore from a slow clock hid lost acceptances](bugs/restore-with-slow-clock.md)
 - [A disk that returned after a restore lost its revocations](bugs/late-disk-loses-revocation.md)
+- [A restored epoch on a retired group held for good](bugs/restored-epoch-on-retired-group.md)
+- [A restore revoked its own identity](bugs/restore-revokes-own-identity.md)
 - [A restore missed the proofs in moved anchor directories](bugs/restore-misses-moved-anchors.md)
 - [A restore did not replay the seal of an earlier restore](bugs/restore-omits-earlier-seal.md)
 - [A stored restore order vouched for an abandoned log](bugs/restore-order-outlives-its-log.md)

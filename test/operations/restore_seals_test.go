@@ -84,6 +84,8 @@ func TestRestoreSealsARetiredGroupsEpochWhosePruneIsUnknown(t *testing.T) {
 	rollBack()
 	waitForRecoveryState(t, mesh, "qcmesh restore", owners...)
 	mesh.RunCommand(exitSuccess, "restore", "--all", confirmRegistryOwners).RequireText("seal 2 epochs")
+	mesh.RunCommand(exitSuccess, "registry", "apply", getSuccessorPath(mesh))
+	meshtest.RequireEqual(t, "unpruned epochs of the retired group", fetchRegistry(t, mesh).Groups.GetUsage(1).UnprunedEpochCount, 0)
 }
 
 func TestEndOfACommitteeReachesACopyWithoutTheJournal(t *testing.T) {

@@ -71,6 +71,10 @@ func (a *Restorer) planRestore(ctx context.Context, statuses []meshclient.Status
 	if err != nil {
 		return nil, err
 	}
+	if state.Identities.IsRevoked(a.Identity.Name) {
+		return nil, fmt.Errorf("the identity %q of the admin directory is revoked, so the nodes would reject the restore; "+
+			"run `qcmesh identity issue administrator/NAME --output DIR` with a new name, and copy its cert.pem and key.pem to the admin directory", a.Identity.Name)
+	}
 	order.Plan.Groups = groups
 	if err := run.sealEpochs(order, skipped); err != nil {
 		return nil, err
