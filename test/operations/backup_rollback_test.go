@@ -33,6 +33,8 @@ func TestBackupSavesANodeRevocationAfterARollbackOfTheAddressBook(t *testing.T) 
 	meshtest.RequireNoError(t, mesh.Start(owners...))
 	waitForAnswers(t, mesh)
 	mesh.RunCommand(exitSuccess, "restore", "--all")
+	mesh.RunCommand(exitSuccess, "backup", "create", directory)
+	meshtest.RunCommand(t, exitNegative, "backup", "verify", directory).RequireText("the mesh admits keys of [node-5]")
 	mesh.StopNodes(4)
 	mesh.RunCommand(exitSuccess, "topology", "replace", "node-4")
 

@@ -60,6 +60,8 @@ type Writer struct {
 	book atomic.Pointer[savedBook]
 	// bookCurrentAt is a time at which the mesh had confirmed no address book change that book lacks.
 	bookCurrentAt atomic.Pointer[time.Time]
+	// unrevokedNodes is Manifest.UnrevokedNodes as of bookCurrentAt.
+	unrevokedNodes atomic.Pointer[[]topology.NodeID]
 	// checkedFiles has the metadata of each log file when it was last read or written. It belongs to the caller of saveLog.
 	checkedFiles map[string]fs.FileInfo
 }
@@ -129,6 +131,7 @@ func (w *Writer) loadBackup() error {
 	}
 	w.manifest.Store(manifest)
 	w.bookCurrentAt.Store(&manifest.CurrentAt)
+	w.unrevokedNodes.Store(&manifest.UnrevokedNodes)
 	return w.loadAddressBook()
 }
 
@@ -221,8 +224,21 @@ func (w *Writer) getBook() *savedBook {
 // saveAddressBook also repairs the file of the saved book.
 func (w *Writer) saveAddressBook(ctx context.Context, exporter *Exporter) (isChanged bool, err error) {
 	startTime := time.Now().UTC()
-	if isChanged, err = w.adoptAddressBook(ctx, exporter); err != nil {
+	saved := w.getBook()
+	newest, err := exporter.FetchAddressBook(ctx, w.genesis.Anchor, saved.signed, saved.Version)
+	if err != nil {
 		return false, err
+	}
+	var unrevokedNodes []topology.NodeID
+	if newest != nil {
+		book, err := topology.OpenAddressBook(w.genesis.Anchor, nil, newest)
+		if err != nil {
+			return false, err
+		}
+		if isChanged, err = w.adoptAddressBook(book, newest); err != nil {
+			return false, err
+		}
+		unrevokedNodes = listUnrevokedNodes(book, w.getBook().AddressBook)
 	}
 	path, signed := filepath.Join(w.directory, config.AddressBookFile), w.getBook().signed
 	if content, _ := os.ReadFile(path); !bytes.Equal(content, signed) {
@@ -231,21 +247,14 @@ func (w *Writer) saveAddressBook(ctx context.Context, exporter *Exporter) (isCha
 			return false, err
 		}
 	}
+	w.unrevokedNodes.Store(&unrevokedNodes)
 	w.bookCurrentAt.Store(&startTime)
 	return isChanged, nil
 }
 
 // adoptAddressBook compares contents, because a mesh that was rolled back together with its admin directory reuses versions.
-func (w *Writer) adoptAddressBook(ctx context.Context, exporter *Exporter) (isChanged bool, err error) {
-	saved := w.getBook()
-	signed, err := exporter.FetchAddressBook(ctx, w.genesis.Anchor, saved.signed, saved.Version)
-	if err != nil || signed == nil {
-		return false, err
-	}
-	book, err := topology.OpenAddressBook(w.genesis.Anchor, nil, signed)
-	switch {
-	case err != nil:
-		return false, err
+func (w *Writer) adoptAddressBook(book *topology.AddressBook, signed authority.Signed) (isChanged bool, err error) {
+	switch saved := w.getBook(); {
 	case book.Version <= saved.Version && saved.Includes(book):
 		return false, nil // The owners that have answered lag, or were rolled back and have changed nothing since.
 	case book.Version <= saved.Version || topology.IsSameGeneration(book.Version, saved.Version) && !book.Includes(saved.AddressBook):
@@ -263,9 +272,14 @@ func (w *Writer) adoptAddressBook(ctx context.Context, exporter *Exporter) (isCh
 	return true, nil
 }
 
+// listUnrevokedNodes returns the nodes of current that admit a key which other revokes.
+func listUnrevokedNodes(current, other *topology.AddressBook) []topology.NodeID {
+	return slices.DeleteFunc(current.ListMissingRevocations(other), func(node topology.NodeID) bool { return !current.Has(node) || current.Find(node).IsRetired() })
+}
+
 // describeLostRevocations returns the end of a sentence about abandoned, or "" if current has all of its revocations.
 func describeLostRevocations(current, abandoned *topology.AddressBook) string {
-	nodes := slices.DeleteFunc(current.ListMissingRevocations(abandoned), func(node topology.NodeID) bool { return !current.Has(node) || current.Find(node).IsRetired() })
+	nodes := listUnrevokedNodes(current, abandoned)
 	if len(nodes) == 0 {
 		return ""
 	}
@@ -299,6 +313,7 @@ func (w *Writer) saveLog(ctx context.Context, exporter *Exporter, maxAge time.Du
 		logs = slices.Delete(logs, index, index+1)
 	}
 	next := &Manifest{Version: formatVersion, Mesh: w.genesis.Anchor.Mesh, GenesisHash: hashGenesis(w.genesis), CurrentAt: currentAt, Logs: append(logs, current)}
+	next.UnrevokedNodes = *w.unrevokedNodes.Load()
 	for _, log := range next.Logs {
 		if err := w.checkFile(log); err != nil {
 			return false, err
