@@ -58,3 +58,15 @@ func TestKnownIssueColdStartThatNeedsASalvagedOwnerComparesItsWholeLog(t *testin
 		expectKnownIssue(!slices.ContainsFunc(s.nodes[1:4], func(owner *node) bool { return owner.findVoter() != nil }))
 	})
 }
+
+// One silent owner and one stale owner are within the fault model, so the log must grow without a restore.
+func TestKnownIssueTwoValuesOfOneBallotStopTheRegistry(t *testing.T) {
+	runScenario(t, 6, 1, func(s *scenario) {
+		backup := s.nodes[3].current.image
+		s.splitBallot(4, 6)
+		s.nodes[3].replaceData(backup)
+		s.nodes[3].start()
+		expectKnownIssue(!s.growsAfterRecovery())
+		s.restoreGroup(0)
+	})
+}
