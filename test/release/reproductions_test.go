@@ -3,6 +3,8 @@ package release
 import (
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
@@ -26,4 +28,13 @@ func TestReproductionProgramsCompile(t *testing.T) {
 	runProgram(t, directory, 0, "go", "mod", "init", "github.com/wilhaven/qcmesh/stress")
 	runProgram(t, directory, 0, "go", "work", "init", ".", getRepositoryPath(t, "."))
 	runProgram(t, directory, 0, "go", "vet", "-tags", "reproduction", ".")
+}
+
+var scriptName = regexp.MustCompile(`\w+\.(py|sh)\b`)
+
+func TestManualListsExactlyTheScriptsOfOpenBugs(t *testing.T) {
+	listScripts := func(path string) []string {
+		return slices.Compact(slices.Sorted(slices.Values(scriptName.FindAllString(readRepositoryFile(t, path), -1))))
+	}
+	meshtest.RequireEqual(t, "scripts in docs/known-issues.md", listScripts("docs/known-issues.md"), listScripts("test/reproductions/known_issues.txt"))
 }
