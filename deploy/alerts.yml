@@ -111,6 +111,12 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has an old, empty or corrupt disk. Stop no other node of its group."
 
+      - alert: QcmeshAnchorUnwritable
+        expr: qcmesh_archive_failing == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} cannot write to its anchor directory, so it votes for no revocation or quarantine. Add space there."
+
       - alert: QcmeshSplitView
         expr: max by (job) (qcmesh_split_view) == 1
         labels: {severity: critical}

@@ -93,6 +93,7 @@ tests:
       - {series: 'qcmesh_disk_known_stale{job="production", group="0", node="node-0"}', values: 0x5 1x20}
       - {series: 'qcmesh_needs_restore{job="production", group="0", node="node-0"}', values: 0x5 1x20}
       - {series: 'qcmesh_tls_certificate_usable{job="production", group="0", node="node-0"}', values: 1x5 0x20}
+      - {series: 'qcmesh_archive_failing{job="production", group="0", node="node-0"}', values: 0x5 1x20}
       - {series: 'qcmesh_tls_files_usable{job="production", group="0", node="node-0"}', values: 1x5 0x20}
       - {series: 'qcmesh_split_view{job="production", group="0", node="node-0"}', values: 0x5 1x20}
       - {series: 'qcmesh_disk_free_bytes{job="production", group="0", node="node-0"}', values: 1e11x5 1e11-1e9x20}
@@ -110,6 +111,7 @@ tests:
           - {labels: '{alertname="QcmeshNeedsRestore"}', value: 1}
           - {labels: '{alertname="QcmeshSplitView"}', value: 1}
           - {labels: '{alertname="QcmeshDiskSpace"}', value: 1}
+          - {labels: '{alertname="QcmeshAnchorUnwritable"}', value: 1}
           - {labels: '{alertname="QcmeshCertificateExpiry"}', value: 1}
           - {labels: '{alertname="QcmeshCertificateUnusable"}', value: 1}
           - {labels: '{alertname="QcmeshCertificateFilesUnusable"}', value: 1}

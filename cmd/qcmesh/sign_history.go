@@ -30,12 +30,16 @@ func (h *historyOptions) addFlags(command *cobra.Command) {
 	flags.BoolVar(&h.allowsEquivocation, "allow-equivocation", false, "sign a second digest for a round, which quarantines the key; for tests")
 }
 
-// resolveDirectory applies the default. An empty --history, as from an unset variable, does not select it.
+// resolveDirectory applies the default. An empty --history or variable, as from an unset variable, does not select it.
 // Only the history in the home directory is created unasked: any other may be on a volume that is not mounted.
 func (h *historyOptions) resolveDirectory(command *cobra.Command) (err error) {
 	if !command.Flags().Changed("history") {
+		value, isSet := os.LookupEnv(signinghistory.DirectoryVariable)
+		if isSet && value == "" {
+			return fmt.Errorf("$%s is empty, expected a path; unset it to use the history in the home directory", signinghistory.DirectoryVariable)
+		}
 		h.directory, err = signinghistory.GetDefaultDirectory()
-		h.allowsCreation = h.allowsCreation || os.Getenv(signinghistory.DirectoryVariable) == ""
+		h.allowsCreation = h.allowsCreation || !isSet
 	} else if h.allowsCreation && !filepath.IsAbs(h.directory) {
 		return fmt.Errorf("--history is %q, expected a path that is absolute with --create-history, so that each working directory gives the same history", h.directory)
 	}

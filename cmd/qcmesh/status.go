@@ -18,7 +18,7 @@ func newStatusCommand(global *globalOptions) *cobra.Command {
 		Use:   "status",
 		Short: "Show each group's health, or whether a node, a host or a site is safe to stop",
 		Long: "Show each group's health. The exit status is 1 if a group has no ready majority or the\n" +
-			"registry has a split view, needs a restore or lacks a fact that a node has. With --safe-to-stop it is 0 for yes and 1 for no.",
+			"registry has a split view, can take no change or lacks a fact that a node has. With --safe-to-stop it is 0 for yes and 1 for no.",
 		Args: cobra.NoArgs,
 	}
 	command.Flags().StringVar(&stoppedName, "safe-to-stop", "", "check that every group can decide without the node, host or site of this `name`, and let it recover")
@@ -103,6 +103,9 @@ func printStatus(w io.Writer, status *meshclient.Status) {
 			}
 			if node.ConnectionRefusal != "" {
 				fmt.Fprintf(w, "%s at %s has refused a client in the last five minutes: %s\n", node.ID, node.Endpoint, node.ConnectionRefusal)
+			}
+			if node.ArchiveError != "" {
+				fmt.Fprintf(w, "%s at %s needs a writable anchor directory to vote for registry changes: %s\n", node.ID, node.Endpoint, node.ArchiveError)
 			}
 			if node.CertificateFileError != "" {
 				fmt.Fprintf(w, "%s at %s cannot use its TLS files; repair them before a restart: %s\n", node.ID, node.Endpoint, node.CertificateFileError)

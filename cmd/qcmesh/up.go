@@ -29,6 +29,8 @@ import (
 const (
 	minResumePollDelay = 250 * time.Millisecond
 	maxResumePollDelay = 4 * time.Second
+	// resumePollDelayPerNode raises that maximum in a large mesh.
+	resumePollDelayPerNode = 50 * time.Millisecond
 )
 
 type upOptions struct {
@@ -131,15 +133,16 @@ func (o *upOptions) runNodes(ctx context.Context, ids []topology.NodeID) error {
 	}
 	logDirectory := filepath.Dir(supervisor.GetLogPath(o.directory, ids[0]))
 	printProgress("Started %d nodes. Logs are in %s.", len(ids), logDirectory)
-	stopStatements := o.startStatements(ctx)
-	defer stopStatements()
+	vouchingCtx, stopVouching := context.WithCancel(ctx)
+	defer stopVouching()
+	defer o.startStatements(ctx, vouchingCtx.Done())()
 	report := func(err error) {
 		if !o.isAsking.Load() || !errors.Is(err, supervisor.ErrStillWaiting) {
 			printProgress("%v", err)
 		}
 	}
 	return nodes.Monitor(ctx, report, func(readyCount int) error {
-		stopStatements()
+		stopVouching()
 		result := struct {
 			NodeCount  int            `json:"nodeCount"`
 			ReadyCount int            `json:"readyCount"`
@@ -164,9 +167,9 @@ func (o *upOptions) runNodes(ctx context.Context, ids []topology.NodeID) error {
 	})
 }
 
-// startStatements vouches for the first start of a mesh that this process has created, and leaves every other statement
-// to the operator. It does nothing without the authority's key, as on a verifier's host.
-func (o *upOptions) startStatements(ctx context.Context) (stop func()) {
+// startStatements vouches for the first start of a mesh that this process has created, until hasStarted is closed, and leaves every
+// other statement to the operator. It does nothing without the authority's key, as on a verifier's host.
+func (o *upOptions) startStatements(ctx context.Context, hasStarted <-chan struct{}) (stop func()) {
 	mesh, err := admin.Open(o.directory)
 	if err != nil {
 		return func() {}
@@ -177,21 +180,25 @@ func (o *upOptions) startStatements(ctx context.Context) (stop func()) {
 	if o.hasCreatedMesh {
 		stopVouching := mesh.StartVouching(ctx)
 		group.Go(func() {
-			<-ctx.Done()
+			select {
+			case <-hasStarted:
+			case <-ctx.Done():
+			}
 			stopVouching()
 		})
 	}
 	group.Go(func() { o.offerResume(ctx, mesh.WithVolatileAddressBook()) })
-	return sync.OnceFunc(func() {
+	return func() {
 		cancel()
 		group.Wait()
 		_ = mesh.Close()
-	})
+	}
 }
 
-// offerResume asks the question of `qcmesh resume` once a group waits for it. Without a terminal or a yes, it names that command.
+// offerResume asks the question of `qcmesh resume` whenever a group begins to wait for it. Without a terminal or a yes, it names that command.
 func (o *upOptions) offerResume(ctx context.Context, mesh *admin.Admin) {
-	for delay := minResumePollDelay; ; delay = min(2*delay, maxResumePollDelay) {
+	hasNamedCommand, maxDelay := false, max(maxResumePollDelay, time.Duration(len(mesh.ListNodes()))*resumePollDelayPerNode)
+	for delay := minResumePollDelay; ; delay = min(2*delay, maxDelay) {
 		select {
 		case <-ctx.Done():
 			return
@@ -203,7 +210,7 @@ func (o *upOptions) offerResume(ctx context.Context, mesh *admin.Admin) {
 				waiting = append(waiting, group.ID)
 			}
 		}
-		if len(waiting) == 0 {
+		if hasNamedCommand = hasNamedCommand && len(waiting) > 0; hasNamedCommand || len(waiting) == 0 {
 			continue
 		}
 		// Resume waits for the groups that it is given, and `up` may run only some.
@@ -223,7 +230,7 @@ func (o *upOptions) offerResume(ctx context.Context, mesh *admin.Admin) {
 			printProgress("%v", err)
 		}
 		printProgress("The nodes keep waiting. If no machine was rolled back or copied, run in another terminal: %s", formatCommand(o.directory, "resume"))
-		return
+		hasNamedCommand = true
 	}
 }
 

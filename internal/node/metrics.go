@@ -91,6 +91,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"needs_resume", "1 if the node waits for `qcmesh resume`, or for `qcmesh restore` if a machine was rolled back.", gauge, flag[status.NeedsResume]},
 		{"needs_restore", "1 if the node waits for `qcmesh restore`.", gauge, flag[status.NeedsRestore]},
 		{"anchor_declared", "1 if config.json declares an anchorDirectory.", gauge, flag[status.AnchorDeclared]},
+		{"archive_failing", "1 if an owner of group 0 cannot write a registry entry to its anchor directory.", gauge, flag[status.ArchiveError != ""]},
 		{"snapshot_signals", "Hypervisor signals that reveal a memory snapshot to the node.", gauge, float64(len(status.SnapshotSignals))},
 		{"split_view", "1 if another node showed a different registry log.", gauge, flag[status.SplitView]},
 		{"evidence_pending", "Proofs of equivocation that are not stored yet.", gauge, float64(status.PendingEvidenceCount)},

@@ -3,6 +3,7 @@ package node
 import (
 	"crypto/sha256"
 	"fmt"
+	"syscall"
 
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
@@ -23,4 +24,17 @@ func (a receivedArchive) SaveEntry(entry *registry.Entry) error {
 	}
 	content := codec.Append(nil, &registry.Entry{Evidence: entry.Evidence})
 	return saveReceivedFile(a.config, fmt.Sprintf("%x%s", sha256.Sum256(content), receivedProofsSuffix), content)
+}
+
+// describeArchiveSpace says so if the volume of directory has no room for the largest update, before a write fails.
+// It returns "" for a file system that reports no size.
+func describeArchiveSpace(directory string) string {
+	var stat syscall.Statfs_t
+	if err := syscall.Statfs(directory, &stat); err != nil {
+		return fmt.Sprintf("statfs %s: %v", directory, err)
+	}
+	if freeBytes := stat.Bavail * uint64(stat.Frsize); stat.Blocks > 0 && freeBytes < registry.MaxUpdateBytes {
+		return fmt.Sprintf("%s has %d bytes free, expected at least %d", directory, freeBytes, registry.MaxUpdateBytes)
+	}
+	return ""
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/api"
 	"github.com/wilhaven/qcmesh/internal/node/verifierstatus"
 	"github.com/wilhaven/qcmesh/internal/protocol"
@@ -50,6 +51,9 @@ func (s *server) GetStatus(ctx context.Context, request *qcmeshv1.GetStatusReque
 	}
 	status.PeerProtocol, status.KeyGeneration = wire.Protocol, uint64(s.config.Credentials.Identity().KeyGeneration)
 	status.HasAnchorPath, status.AnchorDeclared = s.config.AnchorPath != "", s.config.IsAnchorDeclared()
+	if status.ArchiveError == "" && s.config.GetGroup() == topology.RegistryGroup {
+		status.ArchiveError = describeArchiveSpace(s.config.GetAnchorDirectory())
+	}
 	describeCredentials(status, s.config.Credentials.Check())
 	status.SnapshotSignals, status.ConnectionRefusal = s.loop.GetSnapshotSignals(), s.refusals.getRecentReason()
 	stats := s.loop.GetStats()

@@ -22,6 +22,8 @@
 No mesh needs a first-start statement to make progress: the first epoch and an activation already wait for every group that a new group asks.
 `up` asks the question of `resume` on a terminal, and otherwise prints the command. The meshes of `demo`, `chaos` and `rehearse` stay declared, because nobody acts on their verdicts.
 
+A second tester found that `up` stopped asking once the nodes had been ready, that the first `registry apply` named a running group, and that no test noticed if three commands vouched again. All three are fixed, with `running_up_is_silent_after_pause.py` and `commands_do_not_vouch_with_old_admin.py`.
+
 **Cost.** A local mesh with default settings needs one answer after each restart of all nodes, and after a pause such as a laptop's sleep. A new group waits for the groups that it asks.
 
 **Replaced tests.** Four tests asserted the removed statements: `TestUpStartsANewGroupWithoutItsWitnesses`, `TestActivationStartsAGroupWhoseWitnessesAreDown`, `TestUpDeclaresAndResumesALoopbackMesh` and

@@ -4,10 +4,12 @@
 
 **Cause.** An acceptor saves each value in its anchor directory before it votes. It only logged a failure of that write.
 
-**Fix.** The acceptor keeps the failure, and the node reports that it is not ready, as for a full data volume. `status`, `--safe-to-stop` and the alerts all derive from that.
-The acceptor repeats the write every second. Otherwise a node whose peers had chosen the value without it would stay unready until the next registry change.
-A lower bound on the volume's free space was rejected: anchor volumes may be small, and it would miss every other cause of a failed write.
+**First fix, replaced.** The node reported that it was not ready, as for a full data volume. A second tester broke that twice. With six full volumes, one proof made every `/readyz` fail, so a load balancer would have stopped payments that the group could decide. And a restart forgot the failure.
 
-**Cost.** A load balancer stops using such a node, although it still decides certificates.
+**Fix.** The status has `archiveError`, from a failed write or from under 512 KiB of free space, which is the largest update. Such a node stays ready. It counts neither for the tolerated failures nor for `--safe-to-stop`, `status` exits 1 if too few can vote, and `QcmeshAnchorUnwritable` fires.
+The acceptor repeats a failed write every second. Otherwise a node whose peers had chosen the value without it would report the failure until the next registry change.
+A periodic test write was rejected: it would block on a frozen volume, and keep the process from exiting.
 
-**Tests.** `TestNodeThatCannotArchiveAnEntryIsNotReadyUntilItCan`, `audit/status_healthy_with_full_anchor_volume.py`.
+**Cost.** One `statfs` per status in group 0. After a restart, a quota or a read-only volume shows only at the next registry change.
+
+**Tests.** `TestNodeThatCannotArchiveAnEntrySaysSoUntilItCan`. In `audit/`: `status_healthy_with_full_anchor_volume.py`, `restart_hides_full_anchor_volume.py` and `explain_predicts_hold_with_full_anchor_volumes.py`.

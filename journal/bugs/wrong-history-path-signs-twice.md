@@ -12,8 +12,10 @@
 
 The history in the home directory is still created unasked, so the quick start needs no flag. `signinghistory.Open` keeps its documented meaning, and `OpenExisting` creates nothing.
 
+A second tester found that an empty variable still selected the home directory. It is an error now.
+
 **Cost.** One flag with a named history's first signature.
 
-**Not fixed.** A deleted record is not noticed; that needs a new format. A rollback of the whole directory cannot be noticed locally. A home directory that is not mounted gets a new history.
+**Not fixed.** A deleted record is not noticed; that needs a new format. A rollback of the whole directory cannot be noticed locally. A home directory that is not mounted gets a new history, and so does a job that lacks the variable.
 
-**Tests.** `TestSignCreatesANamedHistoryOnlyOnRequest`, `reports/history_flag_with_tilde_signs_twice.sh`.
+**Tests.** `TestSignCreatesANamedHistoryOnlyOnRequest`, `reports/history_flag_with_tilde_signs_twice.sh`, `reports/variable_without_value_signs_twice.py`.

@@ -53,7 +53,7 @@ func TestFirstEpochWaitsForEveryNewGroup(t *testing.T) {
 	// Group 0 asks groups 1 and 3 before its first start.
 	meshtest.RequireNoError(t, mesh.Start(mesh.ListOwners(0, 1, 3)...))
 	meshtest.WaitUntil(t, func() error {
-		if output := mesh.RunCommand(exitError, "registry", "apply", "--timeout", "3s", path); !strings.Contains(output.Stderr, "must start before") {
+		if output := mesh.RunCommand(exitError, "registry", "apply", "--timeout", "3s", path); !strings.Contains(output.Stderr, "groups [1 2] must start before") {
 			return fmt.Errorf("group 0 has not started: %s", output.Stderr)
 		}
 		return nil

@@ -74,7 +74,7 @@ func TestDefaultHistoryCoversEveryCopyOfAKey(t *testing.T) {
 	meshtest.RequireNoError(t, os.Symlink(keyPath, linkPath))
 	runSign := func(home, message, keyPath string) (string, error) {
 		command := exec.CommandContext(meshtest.NewContext(t), meshtest.GetExecutable(t), "sign", "--committee=eur", "--epoch=1", "--round=1", "--message", message, keyPath)
-		command.Dir, command.Env = t.TempDir(), append(os.Environ(), "HOME="+home, signinghistory.DirectoryVariable+"=")
+		command.Dir, command.Env = t.TempDir(), []string{"HOME=" + home}
 		output, err := command.CombinedOutput()
 		return string(output), err
 	}

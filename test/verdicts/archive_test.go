@@ -1,8 +1,9 @@
 package verdicts
 
 import (
-	"errors"
+	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -11,7 +12,7 @@ import (
 )
 
 // The other owners finally choose the entry, so no proposal follows that would repeat the write.
-func TestNodeThatCannotArchiveAnEntryIsNotReadyUntilItCan(t *testing.T) {
+func TestNodeThatCannotArchiveAnEntrySaysSoUntilItCan(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 6)
 	// A file in place of the directory fails every write, also for root.
@@ -22,16 +23,14 @@ func TestNodeThatCannotArchiveAnEntryIsNotReadyUntilItCan(t *testing.T) {
 	registryPath := meshtest.WriteFile(t, "registry.jsonl", `{"lineage": {"id": "hsm"}}`)
 	meshtest.WaitUntil(t, func() error {
 		mesh.RunCommand(2, "registry", "apply", "--timeout", "2s", registryPath)
-		if mesh.GetProcess(5).CheckReady(t.Context()) == nil {
-			return errors.New("node-5 is still ready")
+		if output, err := exec.Command(mesh.Executable, "status", "--directory", mesh.Directory).Output(); err == nil || !strings.Contains(string(output), "the registry takes no change") {
+			return fmt.Errorf("status does not fail for the blocked registry: %s", output)
 		}
 		return nil
 	})
 	mesh.StartNodes(3, 4)
 	mesh.RunCommand(0, "registry", "apply", registryPath)
-	mesh.WaitForStatus(func(node meshclient.NodeStatus) bool {
-		return !node.Ready && strings.Contains(node.WaitingFor, "anchor directory")
-	}, 5)
+	mesh.WaitForStatus(func(node meshclient.NodeStatus) bool { return node.Ready && node.ArchiveError != "" }, 5)
 	meshtest.RequireNoError(t, os.Remove(path))
-	mesh.WaitForStatus(func(node meshclient.NodeStatus) bool { return node.Ready }, 5)
+	mesh.WaitForStatus(func(node meshclient.NodeStatus) bool { return node.Ready && node.ArchiveError == "" }, 5)
 }

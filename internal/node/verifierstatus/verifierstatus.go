@@ -22,8 +22,8 @@ func Describe(v *protocol.Verifier, isDiskStalled bool) *qcmeshv1.GetStatusRespo
 	if status.Ready && v.IsDiskFull {
 		status.Ready, status.WaitingFor = false, "a working disk: its volume is full, so add space or prune records"
 	}
-	if err := v.Log.Acceptor.GetArchiveError(); status.Ready && err != nil {
-		status.Ready, status.WaitingFor = false, "a working disk: it votes for no registry change or proof until it can write to its anchor directory: "+err.Error()
+	if err := v.Log.Acceptor.GetArchiveError(); err != nil {
+		status.ArchiveError = err.Error()
 	}
 	return status
 }

@@ -101,11 +101,12 @@ func (a *Admin) waitForFirstStarts(ctx context.Context, state *registry.State, u
 				hasStarted[observation.NodeId] = true
 			}
 		}
-		for _, group := range groups {
+		waiting := slices.DeleteFunc(slices.Clone(groups), func(group topology.GroupID) bool {
 			started := slices.DeleteFunc(a.ListOwners(group), func(owner topology.NodeID) bool { return !hasStarted[owner.String()] })
-			if len(started) < a.Layout.Majority() {
-				return fmt.Errorf("group %d must start before the mesh's first committee epoch is registered; start all of its nodes", group)
-			}
+			return len(started) >= a.Layout.Majority()
+		})
+		if len(waiting) > 0 { // A new group also waits for the next one, so the first of them may run already.
+			return fmt.Errorf("groups %v must start before the mesh's first committee epoch is registered; start all of their nodes", waiting)
 		}
 		return nil
 	})

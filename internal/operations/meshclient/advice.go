@@ -25,6 +25,8 @@ func (g *GroupStatus) formatAdvice() string {
 	case g.NeedsRestore:
 		return "too many of its disks are known to be stale or empty, which `qcmesh resume` cannot override. " +
 			"Put their latest data back, or run `qcmesh restore`, which seals its epochs" + importAdvice
+	case g.IsArchiveBlocked:
+		return "too many of its owners cannot write to their anchor directories, so the registry takes no change, and revocations and quarantines stay pending. Add space there"
 	}
 	return ""
 }

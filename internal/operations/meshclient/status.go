@@ -14,7 +14,7 @@ import (
 // Health says whether a group decides certificates.
 type Health string
 
-// A group is healthy if all owners are ready, and degraded if only a majority is.
+// A group is healthy if all owners are ready and have no fault, and otherwise degraded if a majority is ready.
 const (
 	Healthy     Health = "healthy"
 	Degraded    Health = "degraded"
@@ -47,6 +47,7 @@ type NodeStatus struct {
 	CertificateFileError string `json:"certificateFileError,omitempty"`
 	ConnectionRefusal    string `json:"connectionRefusal,omitempty"`
 	MissingFact          string `json:"missingFact,omitempty"`
+	ArchiveError         string `json:"archiveError,omitempty"`
 	KnownStale           bool   `json:"knownStale"`
 	VotesEarly           bool   `json:"votesEarly"`
 	NeedsResume          bool   `json:"needsResume"`
@@ -79,6 +80,8 @@ type GroupStatus struct {
 	NeedsResume  bool   `json:"needsResume"`
 	NeedsRestore bool   `json:"needsRestore"`
 	Advice       string `json:"advice,omitempty"`
+	// IsArchiveBlocked is set if the group decides, but too few of its owners can vote for a registry change.
+	IsArchiveBlocked bool `json:"archiveBlocked,omitempty"`
 }
 
 // Status describes a mesh. RegistrySize and the evidence counts are the highest
@@ -103,11 +106,12 @@ type Status struct {
 	Notes []string `json:"notes,omitempty"`
 }
 
-// IsAvailable reports whether every group decides, the registry log needs no restore and lacks no fact that a node has, and no split view is known.
+// IsAvailable reports whether every group decides, the registry log can take an entry and lacks no fact that a node has, and no split view is known.
 func (s *Status) IsAvailable() bool {
 	return s.Registry != SplitView && s.AddressBookError == "" &&
 		!slices.ContainsFunc(s.Groups, func(group GroupStatus) bool {
-			return group.Health == Unavailable || group.NeedsRestore || slices.ContainsFunc(group.Nodes, func(node NodeStatus) bool { return node.MissingFact != "" })
+			return group.Health == Unavailable || group.NeedsRestore || group.IsArchiveBlocked ||
+				slices.ContainsFunc(group.Nodes, func(node NodeStatus) bool { return node.MissingFact != "" })
 		})
 }
 
@@ -151,7 +155,7 @@ func (o *Observer) SummarizeGroup(owners []StatusReply) GroupStatus {
 			Ready: response.GetReady(), WaitingFor: response.GetWaitingFor(), KnownStale: response.GetKnownStale(), VotesEarly: response.GetVotesEarly(),
 			RegistrySize: response.GetCheckpoint().GetSize(), Version: response.GetVersion(),
 			PendingEvidenceCount: response.GetPendingEvidenceCount(), StoredEvidenceCount: response.GetStoredEvidenceCount(),
-			CertificateFileError: response.GetCertificateFileError(), ConnectionRefusal: response.GetConnectionRefusal(),
+			CertificateFileError: response.GetCertificateFileError(), ConnectionRefusal: response.GetConnectionRefusal(), ArchiveError: response.GetArchiveError(),
 			FreeDiskBytes: response.GetFreeDiskBytes(), UsedDiskBytes: response.GetUsedDiskBytes(),
 			SnapshotSignals: response.GetSnapshotSignals(), AnchorDeclared: response.GetAnchorDeclared(), DiskTrust: response.GetDiskTrust(),
 			NeedsResume: response.GetNeedsResume(), NeedsRestore: response.GetNeedsRestore(), MissingFact: response.GetMissingFact(),
@@ -169,10 +173,11 @@ func (o *Observer) SummarizeGroup(owners []StatusReply) GroupStatus {
 		}
 		group.Nodes = append(group.Nodes, node)
 	}
-	if group.ReadyCount == o.Layout.Replicas {
+	voters := listRegistryVoters(ready)
+	if group.ReadyCount == o.Layout.Replicas && len(voters) == len(ready) {
 		group.Health = Healthy
 	} else if group.ReadyCount >= o.Layout.Majority() {
-		group.Health = Degraded
+		group.Health, group.IsArchiveBlocked = Degraded, len(voters) < o.Layout.Majority()
 	} else {
 		group.NeedsResume = HasAny(owners, (*qcmeshv1.GetStatusResponse).GetNeedsResume)
 		group.NeedsRestore = !group.NeedsResume && HasAny(owners, (*qcmeshv1.GetStatusResponse).GetNeedsRestore)
@@ -182,10 +187,15 @@ func (o *Observer) SummarizeGroup(owners []StatusReply) GroupStatus {
 		group.NeedsResume = !group.NeedsRestore && HasAny(SelectByTrust(owners, quorum.Unvouched), (*qcmeshv1.GetStatusResponse).GetNeedsResume)
 	}
 	if describeProtocolMismatch(owners) == "" {
-		group.ToleratedFailureCount = max(countToleratedFailures(ready, o.Layout.Majority()), 0)
+		group.ToleratedFailureCount = max(countToleratedFailures(voters, o.Layout.Majority()), 0)
 	}
 	group.Advice = group.formatAdvice()
 	return group
+}
+
+// listRegistryVoters omits the owners that cannot archive a registry entry. Outside the registry group there are none.
+func listRegistryVoters(ready []StatusReply) []StatusReply {
+	return slices.DeleteFunc(slices.Clone(ready), func(owner StatusReply) bool { return owner.Response.ArchiveError != "" })
 }
 
 // countConnected counts those of others, owner included, that exchange messages with owner.

@@ -79,7 +79,7 @@ func (o *Observer) checkGroup(id topology.NodeID, owners []StatusReply, alsoStop
 func (o *Observer) checkPeersSuffice(id topology.NodeID, owners []StatusReply, alsoStopped ...topology.NodeID) StopCheck {
 	group := o.GetGroup(id)
 	peers := slices.DeleteFunc(slices.Clone(owners), func(owner StatusReply) bool { return owner.Node == id || slices.Contains(alsoStopped, owner.Node) })
-	connected := ListAnswering(findConnectedSet(ListReady(peers)))
+	connected := ListAnswering(findConnectedSet(listRegistryVoters(ListReady(peers))))
 	var unready []string
 	for _, peer := range peers {
 		switch {
@@ -87,6 +87,8 @@ func (o *Observer) checkPeersSuffice(id topology.NodeID, owners []StatusReply, a
 			unready = append(unready, peer.Node.String()+" waits for "+peer.Response.GetWaitingFor())
 		case !peer.Response.GetReady():
 			unready = append(unready, peer.Node.String())
+		case peer.Response.ArchiveError != "":
+			unready = append(unready, peer.Node.String()+" cannot write to its anchor directory")
 		case !slices.Contains(connected, peer.Node):
 			unready = append(unready, peer.Node.String()+" is cut off")
 		}

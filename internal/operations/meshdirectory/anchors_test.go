@@ -49,11 +49,16 @@ func TestDefaultGroupSize(t *testing.T) {
 }
 
 func TestAnchorDirectoryOfInitialAndAddedNodes(t *testing.T) {
-	for expected, options := range map[string]Options{
-		"MESH/anchors/NODE":      {IsTestMesh: true},
-		"MESH/nodes/NODE/anchor": {},
-		"/anchors/NODE":          {Hosts: generateHosts(1), AnchorDirectory: "/anchors"},
+	for _, test := range []struct {
+		expected string
+		options  Options
+	}{
+		{"MESH/anchors/NODE", Options{IsTestMesh: true}},
+		{"MESH/nodes/NODE/anchor", Options{}},
+		{"MESH/nodes/NODE/anchor", Options{Hosts: generateHosts(1)}},
+		{"/anchors/NODE", Options{Hosts: generateHosts(1), AnchorDirectory: "/anchors"}},
 	} {
+		expected, options := test.expected, test.options
 		options.NodeCount, options.Replicas = 1, 1
 		mesh := createMesh(t, options)
 		nodes := []*config.Node{loadNode(t, mesh, 0), addNode(t, mesh)}

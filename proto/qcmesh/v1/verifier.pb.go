@@ -2942,6 +2942,9 @@ type GetStatusResponse struct {
 	// From an owner of group 0: the groups that it has asked to confirm a logged
 	// seal, revocation, proof or other change, and that have not done so.
 	AwaitedGroups []uint32 `protobuf:"varint,160,rep,packed,name=awaited_groups,json=awaitedGroups,proto3" json:"awaited_groups,omitempty"`
+	// From an owner of group 0: why it cannot write to its anchor directory. It still
+	// decides certificates, but may not vote for a registry change or a proof.
+	ArchiveError  string `protobuf:"bytes,180,opt,name=archive_error,json=archiveError,proto3" json:"archive_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3261,6 +3264,13 @@ func (x *GetStatusResponse) GetAwaitedGroups() []uint32 {
 		return x.AwaitedGroups
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetArchiveError() string {
+	if x != nil {
+		return x.ArchiveError
+	}
+	return ""
 }
 
 // Observation is a log position that a node has reported as durable.
@@ -3812,7 +3822,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1b\n" +
-	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\x83\r\n" +
+	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\xa9\r\n" +
 	"\x11GetStatusResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x125\n" +
@@ -3864,7 +3874,8 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"disk_trust\x18p \x01(\tR\tdiskTrust\x120\n" +
 	"\x14from_earlier_release\x18q \x01(\bR\x12fromEarlierRelease\x12F\n" +
 	"\x10registry_summary\x18\x96\x01 \x01(\v2\x1a.qcmesh.v1.RegistrySummaryR\x0fregistrySummary\x12&\n" +
-	"\x0eawaited_groups\x18\xa0\x01 \x03(\rR\rawaitedGroups\"d\n" +
+	"\x0eawaited_groups\x18\xa0\x01 \x03(\rR\rawaitedGroups\x12$\n" +
+	"\rarchive_error\x18\xb4\x01 \x01(\tR\farchiveError\"d\n" +
 	"\vObservation\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
