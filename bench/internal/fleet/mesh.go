@@ -27,7 +27,8 @@ const (
 )
 
 // anchorDirectory is relative to a node's directory, so the anchors are declared wherever a machine extracts the mesh.
-const anchorDirectory = "../../anchors"
+// Without the final slash it would be no declaration.
+const anchorDirectory = "../../anchors/"
 
 // CreateKit builds qcmesh and this command into kitDirectory, and archives a new mesh there.
 func CreateKit(ctx context.Context, kitDirectory, hostsPath string, nodeCount, basePort int) error {
