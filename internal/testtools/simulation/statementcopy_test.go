@@ -137,6 +137,7 @@ func TestRefillsCannotOutrunTheCopyOfStatements(t *testing.T) {
 				s.runFor(longWait)
 				s.requireReason(s.drawProcess(0).submit(certificateX), certificate.ReasonSealed)
 				s.dropPackets(hasType[*wire.Statements])
+				s.dropPackets(hasType[*wire.StatementEnd])
 				for _, n := range s.nodes {
 					lostPages := s.dropPackets(hasType[*wire.StatementScanReply])
 					n.restartFrom(emptyImage)
