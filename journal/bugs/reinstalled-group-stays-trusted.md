@@ -10,6 +10,6 @@ earlier epochs, nothing told those from epochs that were placed after its start.
 
 **Fix.** Each first start has a random ID, and the registry log binds a group to one before it places an open epoch there. [The decision](../decisions/first-start-ids.md) has the rules and their costs.
 
-**Tests.** The four scripts in `test/reproductions/rollbacks/` with `first_start` in their names, which failed before. In the simulator, `TestSchedulesWithReinstalledGroups`,
+**Tests.** The four scripts in `test/reproductions/rollbacks/` with `first_start` in their names, and `upgraded_mesh_holds_after_reinstallation.py`, which all failed before. In the simulator, `TestSchedulesWithReinstalledGroups`,
 `TestReinstalledOwnersInheritNoIDFromOneReturningDisk`, `TestInterruptedFirstStartEndsWithOneID`, `TestFirstEpochWaitsForEachGroupsID` and the mutants "first start: ...".
 In the quorum model, `TestBindingIsSafe` and `TestBindingCounterexamples`.
