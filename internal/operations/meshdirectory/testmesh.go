@@ -47,7 +47,7 @@ func removeIncompleteMesh(directory string) error {
 	// admin/ identifies the others, so it goes last, by a rename.
 	paths := []string{
 		GetInitialRecoveryKeyPath(directory), GetClientDirectory(directory), config.GetNodesDirectory(directory),
-		filepath.Join(directory, "anchors"), filepath.Join(directory, completeStagingName), staging,
+		filepath.Join(directory, "anchors"), filepath.Join(directory, "logs"), filepath.Join(directory, completeStagingName), staging,
 	}
 	adminDirectory, isIncomplete := GetAdminDirectory(directory), hasIncompleteMesh(directory)
 	entries, err := os.ReadDir(directory)
