@@ -35,3 +35,4 @@ If a restart leaves too few owners with an ID to pass it on, the others ask thos
 
 **Checks.** The quorum model lets every first start succeed, and finds no second digest in 2,384,636 states of six owners. Each of its three weakened rules has a counterexample.
 The simulator writes stores of earlier releases by converting current ones, which is valid only without an ID, so a quarter of its random meshes now start without one.
+No violation was found in 16,000 new schedules with reinstalled groups, or in 6,500 of the other kinds. The new rule hid two mutants of older rules, whose tests or edits were widened.
