@@ -520,6 +520,8 @@ Bugs:
 - [A disk that returned after a restore lost its revocations](bugs/late-disk-loses-revocation.md)
 - [A restored epoch on a retired group held for good](bugs/restored-epoch-on-retired-group.md)
 - [A restore revoked its own identity](bugs/restore-revokes-own-identity.md)
+- [An import adopted an abandoned address book](bugs/import-adopts-abandoned-address-book.md)
+- [A late import left the successor epochs out of date](bugs/late-import-leaves-outdated-successors.md)
 - [A restore missed the proofs in moved anchor directories](bugs/restore-misses-moved-anchors.md)
 - [A restore did not replay the seal of an earlier restore](bugs/restore-omits-earlier-seal.md)
 - [A stored restore order vouched for an abandoned log](bugs/restore-order-outlives-its-log.md)

@@ -159,7 +159,7 @@ func newBackupImportCommand(global *globalOptions) *cobra.Command {
 		return global.printResult(result, func(w io.Writer) {
 			fmt.Fprintf(w, "Added %d updates and %d proofs to the journal. The admin directory has address book version %d.\n", result.UpdateCount, result.ProofCount, result.AddressBookVersion)
 			for _, step := range result.NextSteps {
-				fmt.Fprintf(w, "The mesh may still lack a part of the backup, because %s.\n", escapeControlCharacters(step))
+				fmt.Fprintf(w, "The import is not complete, because %s.\n", escapeControlCharacters(step))
 			}
 			if len(result.NextSteps) == 0 {
 				fmt.Fprintln(w, "The mesh has the backup's updates and proofs.")

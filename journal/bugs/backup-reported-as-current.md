@@ -10,7 +10,7 @@
 | The backup stopped after its machine got the new `client/config.json`, as the manual says (`user/client_config_stops_backup.sh`). | Only an auditor's file had the genesis, and that field stood for the role. | Every file has it, and the role comes from the certificate. All earlier clients accept the field. |
 | A link to an unmounted volume passed. | The walk ignored it. | It is a problem. |
 | An abandoned address book could be damaged, or revoke a key that was valid again. Only one warning of the follower had said so. | Neither `verify` nor `import` read those files. | Both do, and name `topology replace`. |
-| After a rollback that erased a node's revocation, `verify` passed until the mesh changed its address book. | The backup kept the newer book, and did not record that the mesh lacked it. | The manifest lists those nodes, and `verify` exits 1. |
+| After a rollback that erased a node's revocation, `verify` passed until the mesh changed its address book. | The backup kept the newer book as the current one. | It is [abandoned](import-adopts-abandoned-address-book.md) once the mesh is ready without it. |
 
 A follower does not notice a flipped bit that changes no metadata. `backup verify` does.
 

@@ -98,11 +98,6 @@ func (o *factOperator) abandonLog() {
 		c.Epoch = image.epochs[index]
 	}
 	o.restoreMesh()
-	if addsGroup { // The backup keeps the abandoned address book until the mesh changes its own.
-		o.mesh.KillNodes(5)
-		o.mesh.RunCommand(0, "topology", "replace", "node-5")
-		o.mesh.StartNodes(5)
-	}
 	o.replaceImages()
 }
 

@@ -60,8 +60,6 @@ type Writer struct {
 	book atomic.Pointer[savedBook]
 	// bookCurrentAt is a time at which the mesh had confirmed no address book change that book lacks.
 	bookCurrentAt atomic.Pointer[time.Time]
-	// unrevokedNodes is Manifest.UnrevokedNodes as of bookCurrentAt.
-	unrevokedNodes atomic.Pointer[[]topology.NodeID]
 	// checkedFiles has the metadata of each log file when it was last read or written. It belongs to the caller of saveLog.
 	checkedFiles map[string]fs.FileInfo
 }
@@ -131,7 +129,6 @@ func (w *Writer) loadBackup() error {
 	}
 	w.manifest.Store(manifest)
 	w.bookCurrentAt.Store(&manifest.CurrentAt)
-	w.unrevokedNodes.Store(&manifest.UnrevokedNodes)
 	return w.loadAddressBook()
 }
 
@@ -229,16 +226,14 @@ func (w *Writer) saveAddressBook(ctx context.Context, exporter *Exporter) (isCha
 	if err != nil {
 		return false, err
 	}
-	var unrevokedNodes []topology.NodeID
 	if newest != nil {
 		book, err := topology.OpenAddressBook(w.genesis.Anchor, nil, newest)
 		if err != nil {
 			return false, err
 		}
-		if isChanged, err = w.adoptAddressBook(book, newest); err != nil {
+		if isChanged, err = w.adoptAddressBook(ctx, exporter, book, newest); err != nil {
 			return false, err
 		}
-		unrevokedNodes = listUnrevokedNodes(book, w.getBook().AddressBook)
 	}
 	path, signed := filepath.Join(w.directory, config.AddressBookFile), w.getBook().signed
 	if content, _ := os.ReadFile(path); !bytes.Equal(content, signed) {
@@ -247,16 +242,15 @@ func (w *Writer) saveAddressBook(ctx context.Context, exporter *Exporter) (isCha
 			return false, err
 		}
 	}
-	w.unrevokedNodes.Store(&unrevokedNodes)
 	w.bookCurrentAt.Store(&startTime)
 	return isChanged, nil
 }
 
 // adoptAddressBook compares contents, because a mesh that was rolled back together with its admin directory reuses versions.
-func (w *Writer) adoptAddressBook(book *topology.AddressBook, signed authority.Signed) (isChanged bool, err error) {
+func (w *Writer) adoptAddressBook(ctx context.Context, exporter *Exporter, book *topology.AddressBook, signed authority.Signed) (isChanged bool, err error) {
 	switch saved := w.getBook(); {
-	case book.Version <= saved.Version && saved.Includes(book):
-		return false, nil // The owners that have answered lag, or were rolled back and have changed nothing since.
+	case book.Version <= saved.Version && saved.Includes(book) && !hasContinuedWithout(ctx, exporter.observer, exporter.owners, saved.Version):
+		return false, nil // The owners that have answered lag, or wait for a restore, whose import needs the saved book.
 	case book.Version <= saved.Version || topology.IsSameGeneration(book.Version, saved.Version) && !book.Includes(saved.AddressBook):
 		name := fmt.Sprintf(abandonedBookFormat, sha256.Sum256(saved.signed))
 		if err := atomicfile.WriteDurably(filepath.Join(w.directory, name), saved.signed); err != nil {
@@ -272,14 +266,20 @@ func (w *Writer) adoptAddressBook(book *topology.AddressBook, signed authority.S
 	return true, nil
 }
 
-// listUnrevokedNodes returns the nodes of current that admit a key which other revokes.
-func listUnrevokedNodes(current, other *topology.AddressBook) []topology.NodeID {
-	return slices.DeleteFunc(current.ListMissingRevocations(other), func(node topology.NodeID) bool { return !current.Has(node) || current.Find(node).IsRetired() })
+// hasContinuedWithout reports whether the registry group's owners have a ready majority, and none of those that answer has the address book
+// with version. A book of a later authority generation is never abandoned, because the mesh must not trust the replaced key again.
+func hasContinuedWithout(ctx context.Context, o *meshclient.Observer, owners []topology.NodeID, version uint64) bool {
+	statuses := o.FetchStatuses(ctx, owners)
+	return len(meshclient.ListReady(statuses)) >= topology.Layout{Replicas: len(owners)}.Majority() && !slices.ContainsFunc(statuses, func(status meshclient.StatusReply) bool {
+		return status.Err == nil && (status.Response.AddressBookVersion >= version || !topology.IsSameGeneration(status.Response.AddressBookVersion, version))
+	})
 }
 
 // describeLostRevocations returns the end of a sentence about abandoned, or "" if current has all of its revocations.
 func describeLostRevocations(current, abandoned *topology.AddressBook) string {
-	nodes := listUnrevokedNodes(current, abandoned)
+	nodes := slices.DeleteFunc(current.ListMissingRevocations(abandoned), func(node topology.NodeID) bool {
+		return !current.Has(node) || current.Find(node).IsRetired() || abandoned.Find(node).IsRetired()
+	})
 	if len(nodes) == 0 {
 		return ""
 	}
@@ -313,7 +313,6 @@ func (w *Writer) saveLog(ctx context.Context, exporter *Exporter, maxAge time.Du
 		logs = slices.Delete(logs, index, index+1)
 	}
 	next := &Manifest{Version: formatVersion, Mesh: w.genesis.Anchor.Mesh, GenesisHash: hashGenesis(w.genesis), CurrentAt: currentAt, Logs: append(logs, current)}
-	next.UnrevokedNodes = *w.unrevokedNodes.Load()
 	for _, log := range next.Logs {
 		if err := w.checkFile(log); err != nil {
 			return false, err

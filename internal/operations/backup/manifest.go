@@ -26,7 +26,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/jsonfile"
 	"github.com/wilhaven/qcmesh/internal/base/textfile"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
-	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/registryexport"
 )
 
@@ -61,8 +60,6 @@ type Manifest struct {
 	GenesisHash Hash   `json:"genesisHash"`
 	// CurrentAt is a time at which the mesh's log had no entry that the last of Logs lacks, and its address book no confirmed change that the saved one lacks.
 	CurrentAt time.Time `json:"currentAt"`
-	// UnrevokedNodes have a key that the saved address book revokes, and that the mesh's admits again after a rollback.
-	UnrevokedNodes []topology.NodeID `json:"unrevokedNodes,omitempty"`
 	// Logs ends with the mesh's current log.
 	Logs []LogFile `json:"logs"`
 }

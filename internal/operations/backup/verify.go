@@ -139,9 +139,6 @@ func (r *Report) summarizeBackup(b *Backup) *Summary {
 		result.Logs = append(result.Logs, summary)
 	}
 	r.Problems = append(r.Problems, b.listLostNodeRevocations(b.book)...)
-	if nodes := manifest.UnrevokedNodes; len(nodes) > 0 {
-		r.addProblem("the mesh admits keys of %v that the address book in %s revokes; run `qcmesh backup import`, or `qcmesh topology replace` for each", nodes, b.directory)
-	}
 	return result
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/base/fileowner"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 )
 
 // Confirmation records that the registry log has held an update.
@@ -174,6 +175,30 @@ func (j *Index) FindLastCheckpoint(genesis registry.Checkpoint) registry.Checkpo
 		}
 	}
 	return last
+}
+
+// FindLastRestoreID returns the highest ID with which a confirmed update restores group, or 0.
+func (j *Journal) FindLastRestoreID(group topology.GroupID) (id uint64, err error) {
+	index, err := j.ReadIndex()
+	if err != nil {
+		return 0, err
+	}
+	for marker := range index.Confirmed {
+		name := index.UpdateNames[marker.Hash]
+		if name == "" || IsRoutineUpdateFile(filepath.Join(j.Directory, name)) {
+			continue
+		}
+		_, update, err := j.ReadEntry(filepath.Join(j.Directory, name))
+		if err != nil {
+			return 0, err
+		}
+		for _, restore := range update.Restores {
+			if restore.Group == group {
+				id = max(id, restore.ID)
+			}
+		}
+	}
+	return id, nil
 }
 
 // ListMarkedPaths returns the files of the distinct updates that markers name.

@@ -168,16 +168,7 @@ func (a *Restorer) saveRestoreFiles(state *registry.State, result *Result) error
 	}
 	directory := meshdirectory.GetAdminDirectory(a.Mesh.Directory)
 	result.SuccessorCount, result.OmittedCommittees = len(successors.Update.Committees), successors.OmittedCommittees
-	if path := filepath.Join(directory, successorFileName); result.SuccessorCount > 0 {
-		var content bytes.Buffer
-		if err := registryfile.Write(&content, &successors.Update); err != nil {
-			return err
-		}
-		result.SuccessorFile, err = path, atomicfile.WriteDurably(path, content.Bytes())
-	} else if err = os.Remove(path); errors.Is(err, fs.ErrNotExist) { // An earlier restore's file is out of date.
-		err = nil
-	}
-	if err != nil {
+	if result.SuccessorFile, err = a.saveSuccessors(successors); err != nil {
 		return err
 	}
 	result.ResultFile = filepath.Join(directory, fmt.Sprintf(restoreResultFormat, state.Groups.GetHighestRestoreID()))
@@ -186,4 +177,43 @@ func (a *Restorer) saveRestoreFiles(state *registry.State, result *Result) error
 		return err
 	}
 	return atomicfile.WriteDurably(result.ResultFile, append(content, '\n'))
+}
+
+func (a *Restorer) getSuccessorPath() string {
+	return filepath.Join(meshdirectory.GetAdminDirectory(a.Mesh.Directory), successorFileName)
+}
+
+// saveSuccessors returns the path of the file. Without a successor it returns "", and removes an earlier file, which is out of date.
+func (a *Restorer) saveSuccessors(successors *Successors) (path string, err error) {
+	if path = a.getSuccessorPath(); len(successors.Update.Committees) == 0 {
+		if err = os.Remove(path); errors.Is(err, fs.ErrNotExist) {
+			err = nil
+		}
+		return "", err
+	}
+	var content bytes.Buffer
+	if err := registryfile.Write(&content, &successors.Update); err != nil {
+		return "", err
+	}
+	return path, atomicfile.WriteDurably(path, content.Bytes())
+}
+
+// RefreshSuccessors follows a late import, before which the log had earlierSize entries. If that has added facts, it replaces
+// the last restore's successor file, which may have a removed member or an ended committee. It returns the new file's path, or "".
+func (a *Restorer) RefreshSuccessors(ctx context.Context, state *registry.State, earlierSize uint64) (path string, err error) {
+	if err := a.recordEnds(ctx, state); err != nil || state.Size() == earlierSize || !atomicfile.IsPresent(a.getSuccessorPath()) {
+		return "", err
+	}
+	view, err := admin.NewRegistryView(state, nil)
+	if err != nil {
+		return "", err
+	}
+	successors, err := a.planSuccessors(view, slices.DeleteFunc(listHighestEpochs(state), func(epoch *registry.Epoch) bool { return !epoch.IsRestored() }))
+	if err != nil {
+		return "", err
+	}
+	if err := os.Rename(a.getSuccessorPath(), a.getSuccessorPath()+".outdated"); err != nil { // The operator may have edited it.
+		return "", err
+	}
+	return a.saveSuccessors(successors)
 }
