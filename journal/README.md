@@ -547,6 +547,8 @@ Decisions:
 Bugs:
 
 - [A prune hid that a restore had lost releases](bugs/pruned-restored-epoch-hides-loss.md)
+- [Clocks that were behind made retention prune early](bugs/slow-clocks-prune-early.md)
+- [A held request made retention seal a committee's only used epoch](bugs/held-request-supersedes-epoch.md)
 - [Retention hid that another command had pruned an epoch before its export](bugs/export-after-concurrent-prune.md)
 - [One committee's seals kept retention from pruning any other](bugs/frequent-seals-fail-retention.md)
 - [A full volume blocked the prune that would free it](bugs/full-archive-blocks-prune.md)

@@ -16,6 +16,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/replica"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -29,6 +30,9 @@ type markScan struct {
 	now   time.Time
 	// skippedUnixMilli follows the pruned marks that the store has never had.
 	skippedUnixMilli uint64
+	// endorsedEpochs and clockGaps qualify the summaries.
+	endorsedEpochs *replica.EndorsedEpochs
+	clockGaps      replica.ClockGaps
 	markSelector
 	// unverifiedSelector is nil unless the caller checks the unverified records. Otherwise authenticator does.
 	unverifiedSelector markSelector
@@ -61,6 +65,7 @@ func (s *server) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksReque
 			done(&markScan{
 				node: v.ID, store: s.loop.GetStore(), end: end, now: v.Replica.GetAgeReferenceTime(),
 				skippedUnixMilli: v.Replica.GetSkippedUnixMilli(), markSelector: newSelector(v.Registry),
+				endorsedEpochs: v.Replica.CopyEndorsedEpochs(), clockGaps: v.Replica.CopyClockGaps(),
 			}, nil)
 		})
 	})
@@ -81,6 +86,11 @@ func (s *server) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksReque
 	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
+	for _, summary := range page.EpochSummaries {
+		summary.HasNoEndorsement = scan.endorsedEpochs.HasNoEndorsement(summary.EpochId)
+		// A later LatestMarkUnixTimeMs could let an earlier epoch expire.
+		summary.EarliestUnixTimeMs, summary.LatestUnixTimeMs = scan.clockGaps.CorrectTime(summary.EarliestUnixTimeMs), scan.clockGaps.CorrectTime(summary.LatestUnixTimeMs)
 	}
 	return page, nil
 }

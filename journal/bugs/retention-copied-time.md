@@ -13,7 +13,7 @@ The first version also measured ages by that time. A tester, a model, then had a
 
 Stamping a copy with the copier's time was rejected: each refill would restart the age of every epoch.
 
-**What remains.** Marks of earlier releases keep their times. If most of a group's clocks are behind and no other owner endorses the release, nothing in the group has the right time.
+**What remains.** Marks of earlier releases keep their times. If most of a group's clocks are behind and no other owner endorses the release, nothing in the group has the right time: see [the later fix](slow-clocks-prune-early.md).
 
 **Cost.** One field in a peer message.
 

@@ -3,11 +3,14 @@ package retention
 import (
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/reports"
@@ -42,6 +45,13 @@ func (e epochAges) addAge(id uint32, age epochAge) {
 		age = epochAge{max(age.sinceFirstUse, known.sinceFirstUse), min(age.sinceLastUse, known.sinceLastUse), min(age.sinceLastMark, known.sinceLastMark)}
 	}
 	e[id] = age
+}
+
+// markUnaccepted keeps the marks of an epoch from superseding another epoch. They still count as a use of their own.
+func (e epochAges) markUnaccepted(id uint32) {
+	if age, hasMarks := e[id]; hasMarks {
+		e[id] = epochAge{sinceLastUse: age.sinceLastUse, sinceLastMark: math.MaxInt64}
+	}
 }
 
 // addPage measures the times in an owner's page against that owner's own clock.
@@ -130,7 +140,7 @@ func (r *ageReader) findFailure(state *registry.State, sequence epochSequence) e
 // fetchOwnerAges returns the ages of each owner whose scan ended.
 func (r *ageReader) fetchOwnerAges(ctx context.Context, scan reports.GroupScan) (owners []epochAges, err error) {
 	var endTokens reports.ScanTokens
-	agesBySlot := make([]epochAges, len(endTokens))
+	agesBySlot, nonEndorsers := make([]epochAges, len(endTokens)), map[uint32]quorum.Slots{}
 	for slot := range agesBySlot {
 		agesBySlot[slot] = epochAges{}
 	}
@@ -138,10 +148,22 @@ func (r *ageReader) fetchOwnerAges(ctx context.Context, scan reports.GroupScan) 
 	scan.Visit = func(slot int, page *qcmeshv1.ScanMarksResponse) {
 		agesBySlot[slot].addPage(page)
 		endTokens[slot] = page.ResumeToken
+		for _, summary := range page.EpochSummaries {
+			if summary.HasNoEndorsement {
+				nonEndorsers[summary.EpochId] |= bitset.Only(slot)
+			}
+		}
 	}
 	ended, err := r.admin.ScanGroupWithRetries(ctx, scan)
 	for slot := range ended.All() {
 		owners, r.resumeTokens[scan.Group][slot] = append(owners, agesBySlot[slot]), endTokens[slot]
+	}
+	for id, slots := range nonEndorsers {
+		if r.admin.Layout.Replicas-slots.Count() < r.admin.Layout.Majority() {
+			for _, owner := range owners {
+				owner.markUnaccepted(id)
+			}
+		}
 	}
 	return owners, err
 }

@@ -127,6 +127,23 @@ func TestAcceptanceAfterTheSelectionKeepsItsEpochAndLaterOnes(t *testing.T) {
 	require.Equal(t, "epochs in use", listEpochNumbers(result.InUseEpochs), []uint64{1, 2})
 }
 
+func TestEpochThatNoMajorityHasEndorsedSupersedesNothing(t *testing.T) {
+	registryLog := registrytest.NewLog(t, 1)
+	update := &registry.Update{Lineage: []registry.Declaration{{ID: "a", PublicKey: registrytest.DerivePublicKey("a")}}}
+	for number := range uint64(2) { // each epoch's ID is its number
+		update.Committees = append(update.Committees, registry.Committee{Name: "eur", Epoch: number, Threshold: 1, Members: []string{"a"}})
+	}
+	registryLog.Apply(update)
+	for endorserCount, expected := range map[int][]uint64{2: nil, 3: {0}} {
+		admin := startFakeOwners(t, func(_ context.Context, slot int, _ *qcmeshv1.ScanMarksRequest, page *qcmeshv1.ScanMarksResponse) {
+			page.UnixTimeMs, page.EpochSummaries = (100 * day).Milliseconds(), []*qcmeshv1.EpochSummary{{EpochId: 1, HasNoEndorsement: slot >= endorserCount}}
+		})
+		reader, sequences := ageReader{admin: admin}, listEpochSequences(registryLog.State)
+		require.NoError(t, reader.readAges(t.Context(), registryLog.State, sequences[0]))
+		require.Equal(t, fmt.Sprint("expired epochs with ", endorserCount, " endorsers"), listEpochNumbers(classifyEpochs(sequences, reader.ages, 90*day).Epochs), expected)
+	}
+}
+
 func TestLogPagesStartAtTheLastResponsiveOwner(t *testing.T) {
 	const pageCount = 20
 	var failureCount atomic.Int64

@@ -74,6 +74,9 @@ func (r recoveredRecords) FinishRecovery() {
 	r.cursors.saveCursors() // A repair that was abandoned has reset them.
 	r.disputes.renewDisputes()
 	r.disputes.lastActive.release()
+	if r.endorsedEpochs.finishRecovery(r.host, r.recovery.IsKnownStale()); r.recovery.IsKnownStale() {
+		r.clockHistory.savedUnixMilli = 0 // The age of an old disk is no gap of the group's time.
+	}
 	r.copier.refill.finishRefill()
 	r.copier.repair.finishRepair()
 	clear(r.statementCopier.copies[:])

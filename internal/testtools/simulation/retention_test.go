@@ -30,6 +30,30 @@ func TestSuspendedEpochHoldsUntilTheSuspensionEnds(t *testing.T) {
 	})
 }
 
+func TestOwnerTellsACopiedMarkFromItsOwnEndorsement(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		hasNoEndorsement := func(n *node) bool {
+			verifier := n.getProcess().verifier
+			return verifier.Replica.CopyEndorsedEpochs().HasNoEndorsement(verifier.Registry.FindEpoch(scenarioKey.Committee, scenarioKey.Epoch).ID)
+		}
+		partition := s.isolateNodes(s.nodes[0])
+		s.expectVerdict(s.nodes[0].getProcess().submit(certificateX), certificate.VerdictHold)
+		s.runFor(longWait)
+		s.network.removeFilter(partition)
+		s.runFor(longWait)
+		s.restartGroup(0)
+		for slot, n := range s.nodes {
+			if markCount := len(s.checker.loadDurableRecord(n.current, scenarioKey).Marks); markCount != 1 || hasNoEndorsement(n) != (slot > 0) {
+				t.Fatalf("%s has %d marks, and no endorsement: %t, expected 1 and %t", n.id, markCount, hasNoEndorsement(n), slot > 0)
+			}
+		}
+		s.nodes[0].restartFrom(emptyImage)
+		if s.waitForRecovery(s.nodes[0]); hasNoEndorsement(s.nodes[0]) {
+			t.Fatal("an owner with a new disk denies its endorsement, expected no statement about earlier epochs")
+		}
+	})
+}
+
 // The simulated clocks are hours apart. No gossip arrives, so only its recovery has told an owner of the others.
 func TestMarkOfAnOwnerWithAWrongClockHasTheGroupsTime(t *testing.T) {
 	runScenario(t, 5, 1, func(s *scenario) {

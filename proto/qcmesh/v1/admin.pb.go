@@ -1330,14 +1330,16 @@ func (x *EpochMark) GetSignatures() []byte {
 type EpochSummary struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	EpochId uint32                 `protobuf:"varint,1,opt,name=epoch_id,json=epochId,proto3" json:"epoch_id,omitempty"`
-	// The earliest mark.
+	// The earliest mark. This time and the next are later by any time that the node has not seen pass since.
 	EarliestUnixTimeMs int64 `protobuf:"varint,2,opt,name=earliest_unix_time_ms,json=earliestUnixTimeMs,proto3" json:"earliest_unix_time_ms,omitempty"`
 	// The latest mark or recorded re-check.
 	LatestUnixTimeMs int64 `protobuf:"varint,3,opt,name=latest_unix_time_ms,json=latestUnixTimeMs,proto3" json:"latest_unix_time_ms,omitempty"`
 	// The latest mark.
 	LatestMarkUnixTimeMs int64 `protobuf:"varint,4,opt,name=latest_mark_unix_time_ms,json=latestMarkUnixTimeMs,proto3" json:"latest_mark_unix_time_ms,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The node has endorsed nothing in the epoch, so all of its marks are copies.
+	HasNoEndorsement bool `protobuf:"varint,5,opt,name=has_no_endorsement,json=hasNoEndorsement,proto3" json:"has_no_endorsement,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *EpochSummary) Reset() {
@@ -1396,6 +1398,13 @@ func (x *EpochSummary) GetLatestMarkUnixTimeMs() int64 {
 		return x.LatestMarkUnixTimeMs
 	}
 	return 0
+}
+
+func (x *EpochSummary) GetHasNoEndorsement() bool {
+	if x != nil {
+		return x.HasNoEndorsement
+	}
+	return false
 }
 
 type KeyMark struct {
@@ -1774,12 +1783,13 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"signerBits\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\b \x01(\fR\n" +
-	"signatures\"\xc3\x01\n" +
+	"signatures\"\xf1\x01\n" +
 	"\fEpochSummary\x12\x19\n" +
 	"\bepoch_id\x18\x01 \x01(\rR\aepochId\x121\n" +
 	"\x15earliest_unix_time_ms\x18\x02 \x01(\x03R\x12earliestUnixTimeMs\x12-\n" +
 	"\x13latest_unix_time_ms\x18\x03 \x01(\x03R\x10latestUnixTimeMs\x126\n" +
-	"\x18latest_mark_unix_time_ms\x18\x04 \x01(\x03R\x14latestMarkUnixTimeMs\"x\n" +
+	"\x18latest_mark_unix_time_ms\x18\x04 \x01(\x03R\x14latestMarkUnixTimeMs\x12,\n" +
+	"\x12has_no_endorsement\x18\x05 \x01(\bR\x10hasNoEndorsement\"x\n" +
 	"\aKeyMark\x12\x1c\n" +
 	"\tcommittee\x18\x01 \x01(\tR\tcommittee\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
