@@ -110,7 +110,7 @@ func (s *server) ListReceivedUpdates(ctx context.Context, request *qcmeshv1.List
 		return nil, err
 	}
 	page := new(qcmeshv1.ListReceivedUpdatesResponse)
-	related, err := anchordirectory.ListRelated(s.config)
+	related, err := anchordirectory.ListRelated(s.config, request.AnchorDirectory)
 	if err != nil && s.config.GetGroup() == topology.RegistryGroup { // The other groups keep only orders.
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}

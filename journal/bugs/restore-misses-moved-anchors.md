@@ -8,10 +8,11 @@
 
 **Fix.** A move writes `moved-to` to the source before it empties it. For a restore, a node also lists the targets of those pointers, and the subdirectories of its ID's other generations. A missing target stops the restore, because its volume may only be unmounted.
 
-An image from before the first declaration has no pointer, because its anchor directory is part of the image. The copy of `config.json` beside `admin/` is then the only thing that names the directory, so `restore` stops if a registry owner runs without the declaration in that copy.
+An image from before the first declaration has no pointer, because its anchor directory is part of the image. The copy of `config.json` beside `admin/` is then the only thing that names the directory, so `restore` has each owner read the directory in that copy too.
+The first version only stopped if an owner was undeclared. Another tester then removed the emptied volume, pointer and all (`rollbacks/restore_ignores_other_declared_anchors.py`), and moved the anchors once more after the rollback, which dropped the pointer.
 
-**What remains.** If that copy was rolled back with the machines, or an earlier release made the move, nothing names the directory. The script's variant with a first declaration was such a case, and `TestRestoreAsksForADeclarationThatTheImagesLack` replaces it.
+**What remains.** If the pointer is gone and that copy was rolled back with the machines, nothing names the directory. The script's variant with a first declaration was such a case, and `TestRestoreAsksForADeclarationThatTheImagesLack` replaces it.
 
 **Cost.** One file in the old directory. After the loss of the new volume, a restore from old images needs that file deleted.
 
-**Tests.** The script, the three tests in `test/operations/restore_anchors_test.go`, and `internal/node/anchordirectory/related_test.go`.
+**Tests.** Both scripts, the tests in `test/operations/restore_anchors_test.go`, and `internal/node/anchordirectory/related_test.go`.

@@ -66,12 +66,9 @@ func TestRestoreAsksForADeclarationThatTheImagesLack(t *testing.T) {
 	meshtest.RequireNoError(t, meshdirectory.ReplaceDirectory(config.GetNodesDirectory(mesh.Directory), image))
 	meshtest.RequireNoError(t, mesh.Start(owners...))
 	waitForAnswers(t, mesh)
+	mesh.SetAnchorDirectory(volume+".unmounted", owners...)
+	mesh.RunCommand(exitError, "restore", "--all").RequireText("mount it", volume)
 	mesh.SetAnchorDirectory(volume, owners...)
-	mesh.RunCommand(exitError, "restore", "--all").RequireText("runs without the anchorDirectory", volume)
-
-	mesh.KillNodes(owners...)
-	meshtest.RequireNoError(t, mesh.Start(owners...))
-	waitForAnswers(t, mesh)
 	mesh.RunCommand(exitSuccess, "restore", "--all").RequireText("quarantine 3 signers")
 	requireQuarantineInNextEpoch(t, mesh, committee)
 }

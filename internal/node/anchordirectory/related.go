@@ -15,11 +15,19 @@ import (
 )
 
 // ListRelated returns the node's other anchor directories, whose received updates may be newer than its own:
-// those of its predecessors and replacements, and the targets of moves from any of them.
-// It fails if such a target is missing, because the volume may only be unmounted.
-func ListRelated(node *config.Node) ([]string, error) {
+// those of its predecessors and replacements, those under otherSetting unless it is empty, and the targets of moves from any of them.
+// It fails if one of the last two kinds is missing, because the volume may only be unmounted.
+func ListRelated(node *config.Node, otherSetting string) ([]string, error) {
 	own := filepath.Clean(node.GetAnchorDirectory())
 	directories := appendMissing([]string{own}, listGenerations(own, node.ID))
+	if otherSetting != "" {
+		other := listGenerations(filepath.Clean(node.GetAnchorDirectoryFor(otherSetting)), node.ID)
+		if len(other) == 0 {
+			return nil, fmt.Errorf("the copy of the config.json of %s beside admin/ has the anchorDirectory %q, which is missing or unreadable on its machine, "+
+				"and may have the only copy of a proof; mount it, or give that copy the node's own setting if it is lost", node.ID, otherSetting)
+		}
+		directories = appendMissing(directories, other)
+	}
 	for index := 0; index < len(directories); index++ {
 		pointerPath := filepath.Join(directories[index], movedToFile)
 		target, err := os.ReadFile(pointerPath)
@@ -62,9 +70,18 @@ func listGenerations(directory string, id topology.NodeID) []string {
 	})
 }
 
-// saveMovePointer durably names target in source. It removes the pointer of target, whose content is the newest again.
+// saveMovePointer durably names target in source. The target, whose content is the newest again, keeps only a pointer
+// that it inherits: source has one if the node has returned to it with an image.
 func saveMovePointer(source, target string) error {
-	if atomicfile.IsPresent(filepath.Join(target, movedToFile)) {
+	inherited, err := os.ReadFile(filepath.Join(source, movedToFile))
+	switch {
+	case err == nil && atomicfile.IsSameFile(string(inherited), target):
+		return nil
+	case err == nil:
+		if err := atomicfile.WriteDurably(filepath.Join(target, movedToFile), inherited); err != nil {
+			return err
+		}
+	case atomicfile.IsPresent(filepath.Join(target, movedToFile)):
 		if err := removeFiles(target, []string{movedToFile}); err != nil {
 			return err
 		}

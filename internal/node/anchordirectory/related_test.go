@@ -22,7 +22,7 @@ func moveNode(t *testing.T, node *config.Node, declaredDirectory string) (image 
 
 func requireRelated(t *testing.T, node *config.Node, expected ...string) {
 	t.Helper()
-	actual, err := ListRelated(node)
+	actual, err := ListRelated(node, "")
 	require.NoError(t, err)
 	require.Equal(t, "related directories", strings.Join(actual, " "), strings.Join(expected, " "))
 }
@@ -46,7 +46,7 @@ func TestMissingTargetOfAMoveIsAnErrorUntilItsPointerIsDeleted(t *testing.T) {
 	image := moveNode(t, node, t.TempDir())
 	require.NoError(t, os.RemoveAll(node.GetAnchorDirectory()))
 	pointerPath := filepath.Join(image.GetAnchorDirectory(), movedToFile)
-	if _, err := ListRelated(image); err == nil || !strings.Contains(err.Error(), pointerPath) {
+	if _, err := ListRelated(image, ""); err == nil || !strings.Contains(err.Error(), pointerPath) {
 		t.Fatalf("the error is %v, expected one that names %s", err, pointerPath)
 	}
 	require.NoError(t, os.Remove(pointerPath))
@@ -64,4 +64,13 @@ func TestReplacementAndPredecessorFindEachOther(t *testing.T) {
 	requireRelated(t, replacement, node.GetAnchorDirectory())
 	require.NoError(t, os.RemoveAll(node.GetAnchorDirectory()))
 	requireRelated(t, image, replacement.GetAnchorDirectory())
+}
+
+func TestMoveAfterARollbackKeepsThePointer(t *testing.T) {
+	node := startNode(t, t.TempDir())
+	image := moveNode(t, node, t.TempDir())
+	require.NoError(t, os.CopyFS(image.GetAnchorDirectory(), content))
+	require.NoError(t, SaveLocation(image))
+	moveNode(t, image, t.TempDir())
+	requireRelated(t, image, node.GetAnchorDirectory())
 }

@@ -35,6 +35,13 @@ func (c *Node) GetAnchorDirectory() string {
 	return filepath.Join(c.DeclaredDirectory, cmp.Or(c.AnchorSubdirectory, c.ID.String()))
 }
 
+// GetAnchorDirectoryFor is GetAnchorDirectory for another value of anchorDirectory in config.json.
+func (c *Node) GetAnchorDirectoryFor(setting string) string {
+	changed := *c
+	changed.DeclaredDirectory = c.resolveSetting(setting)
+	return changed.GetAnchorDirectory()
+}
+
 // GetAnchorPath returns where an earlier release kept the node's anchor.bin.
 func (c *Node) GetAnchorPath() string {
 	return cmp.Or(c.AnchorPath, filepath.Join(c.getNodeDirectory(), legacyAnchorFile))

@@ -118,7 +118,7 @@ func (a *Manager) fetchLostEntries(ctx context.Context, statuses []meshclient.St
 		isCounted := map[loggedEntry]bool{}
 		// One timeout covers all pages, so that a faulty owner cannot delay a rotation forever.
 		ctx, cancel := a.StartTimeout(ctx)
-		err := a.ReadReceivedUpdates(ctx, owner, func(_ topology.NodeID, page *qcmeshv1.ListReceivedUpdatesResponse) error {
+		err := a.ReadReceivedUpdates(ctx, owner, "", func(_ topology.NodeID, page *qcmeshv1.ListReceivedUpdatesResponse) error {
 			for _, received := range page.Entries {
 				entry := loggedEntry{received.Checkpoint.GetSize(), string(received.Entry)}
 				if received.Checkpoint != nil && !admin.ContainsCheckpoint(state, received.Checkpoint) && !isCounted[entry] {

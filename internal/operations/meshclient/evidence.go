@@ -98,8 +98,9 @@ func (o *Observer) ImportEvidence(ctx context.Context, proofs []*certificate.Evi
 }
 
 // ReadReceivedUpdates passes to visit each page of the files in received-updates/ of owner.
-func (o *Observer) ReadReceivedUpdates(ctx context.Context, owner topology.NodeID, visit func(topology.NodeID, *qcmeshv1.ListReceivedUpdatesResponse) error) error {
-	for request := new(qcmeshv1.ListReceivedUpdatesRequest); ; {
+// Unless anchorDirectory is empty, owner also reads its files under that setting.
+func (o *Observer) ReadReceivedUpdates(ctx context.Context, owner topology.NodeID, anchorDirectory string, visit func(topology.NodeID, *qcmeshv1.ListReceivedUpdatesResponse) error) error {
+	for request := (&qcmeshv1.ListReceivedUpdatesRequest{AnchorDirectory: anchorDirectory}); ; {
 		page, err := CallAny(ctx, o, []topology.NodeID{owner}, NodeClient.ListReceivedUpdates, request)
 		if err != nil {
 			return err
@@ -107,6 +108,6 @@ func (o *Observer) ReadReceivedUpdates(ctx context.Context, owner topology.NodeI
 		if err := visit(owner, page); err != nil || page.NextPageToken == "" {
 			return err
 		}
-		request = &qcmeshv1.ListReceivedUpdatesRequest{PageToken: page.NextPageToken}
+		request = &qcmeshv1.ListReceivedUpdatesRequest{PageToken: page.NextPageToken, AnchorDirectory: anchorDirectory}
 	}
 }

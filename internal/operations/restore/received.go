@@ -55,22 +55,6 @@ func (a *Restorer) collectReceivedFiles(ctx context.Context, statuses []meshclie
 	return r, nil
 }
 
-// checkAnchorsDeclared fails if a registry owner runs without the anchorDirectory that the copy of its config.json names.
-// Its machine may be from an image that predates the declaration, and nothing on it then leads to the newer received updates.
-func (a *Restorer) checkAnchorsDeclared(statuses []meshclient.StatusReply) error {
-	for _, owner := range a.ListOwners(topology.RegistryGroup) {
-		if status := meshclient.FindStatus(statuses, owner); status.Err != nil || status.Response.AnchorDeclared {
-			continue
-		}
-		var settings config.NodeSettings
-		if directory := config.GetNodeDirectory(a.Mesh.Directory, owner); config.ReadSettings(directory, &settings) == nil && config.IsAnchorDeclaration(settings.AnchorDirectory) {
-			return fmt.Errorf("%s runs without the anchorDirectory %q, which may have the only copy of a proof; set it in the node's %s and restart the node, "+
-				"or remove it from the copy in %s if the node has never had it", owner, settings.AnchorDirectory, config.SettingsFile, directory)
-		}
-	}
-	return nil
-}
-
 // checkProofsLogged fails if the log in state has lost a proof since the registry group's last restore.
 func (r *receivedFiles) checkProofsLogged(state *registry.State) error {
 	for _, proof := range journal.ListNewProofs(state, r.proofs) {
@@ -88,7 +72,10 @@ func (a *Restorer) readReceivedPages(ctx context.Context, statuses []meshclient.
 		if meshclient.FindStatus(statuses, owner).Err != nil {
 			continue
 		}
-		if err := a.ReadReceivedUpdates(ctx, owner, addPage); err != nil {
+		// A machine's image may predate the declaration or a move, and the copy of config.json may be the only thing that names the directory.
+		var settings config.NodeSettings
+		_ = config.ReadSettings(config.GetNodeDirectory(a.Mesh.Directory, owner), &settings) // Without a copy, the node's own setting counts.
+		if err := a.ReadReceivedUpdates(ctx, owner, settings.AnchorDirectory, addPage); err != nil {
 			return fmt.Errorf("collect the received updates: %w", err)
 		}
 	}

@@ -123,11 +123,6 @@ func (a *Restorer) restoreSelectedGroups(ctx context.Context, options Options) (
 	if err := cmp.Or(a.checkRestoreParticipants(statuses, groups, options.Replaced), a.CheckReplacedMachines(groups, options.ConfirmedStopped)); err != nil {
 		return nil, err
 	}
-	if slices.Contains(groups, topology.RegistryGroup) {
-		if err := a.checkAnchorsDeclared(statuses); err != nil {
-			return nil, err
-		}
-	}
 	usesConfirmation, err := a.checkDisputedUpdates(ctx, statuses, options)
 	if err != nil {
 		return nil, err

@@ -114,9 +114,12 @@ type ListReceivedUpdatesRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	PageToken string                 `protobuf:"bytes,1,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// Return no updates and no entries.
-	OmitFiles     bool `protobuf:"varint,2,opt,name=omit_files,json=omitFiles,proto3" json:"omit_files,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OmitFiles bool `protobuf:"varint,2,opt,name=omit_files,json=omitFiles,proto3" json:"omit_files,omitempty"`
+	// The node's anchorDirectory according to the administrator. The node lists
+	// that directory too, because its own setting may be from an older image.
+	AnchorDirectory string `protobuf:"bytes,3,opt,name=anchor_directory,json=anchorDirectory,proto3" json:"anchor_directory,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListReceivedUpdatesRequest) Reset() {
@@ -161,6 +164,13 @@ func (x *ListReceivedUpdatesRequest) GetOmitFiles() bool {
 		return x.OmitFiles
 	}
 	return false
+}
+
+func (x *ListReceivedUpdatesRequest) GetAnchorDirectory() string {
+	if x != nil {
+		return x.AnchorDirectory
+	}
+	return ""
 }
 
 type ListReceivedUpdatesResponse struct {
@@ -1687,12 +1697,13 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\rsigned_update\x18\x01 \x01(\fR\fsignedUpdate\x12)\n" +
 	"\x0emax_restore_id\x18\x02 \x01(\x04H\x00R\fmaxRestoreId\x88\x01\x01B\x11\n" +
 	"\x0f_max_restore_id\"\x15\n" +
-	"\x13ApplyUpdateResponse\"Z\n" +
+	"\x13ApplyUpdateResponse\"\x85\x01\n" +
 	"\x1aListReceivedUpdatesRequest\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x01 \x01(\tR\tpageToken\x12\x1d\n" +
 	"\n" +
-	"omit_files\x18\x02 \x01(\bR\tomitFiles\"\x89\x02\n" +
+	"omit_files\x18\x02 \x01(\bR\tomitFiles\x12)\n" +
+	"\x10anchor_directory\x18\x03 \x01(\tR\x0fanchorDirectory\"\x89\x02\n" +
 	"\x1bListReceivedUpdatesResponse\x12%\n" +
 	"\x0esigned_updates\x18\x01 \x03(\fR\rsignedUpdates\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x122\n" +
