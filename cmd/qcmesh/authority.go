@@ -29,9 +29,10 @@ func newEnrollCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "enroll --recovery-key FILE", Short: "Name the offline key that can replace a lost or stolen authority key", Args: cobra.NoArgs}
 	addQuorumFlag(command)
 	path := command.Flags().String("recovery-key", "", "Ed25519 private key `file` outside the mesh directory, created if absent")
+	confirm := addConfirmationFlag(command, "continue even if stopped nodes may have a revocation that this admin directory lacks")
 	requireFlags(command, "recovery-key")
 	return global.bindAdmin(command, func(ctx context.Context, mesh *membership.Manager, _ []string) error {
-		result, err := keys.New(mesh).EnrollRecoveryKey(ctx, *path)
+		result, err := keys.New(mesh).EnrollRecoveryKey(ctx, *path, confirm)
 		if err != nil {
 			return err
 		}
@@ -47,7 +48,7 @@ func newRotateCommand(global *globalOptions) *cobra.Command {
 	command.Flags().StringVar(&options.NextRecoveryKeyPath, "next-recovery-key", "", "also replace the recovery key with this `file`, created if absent")
 	command.Flags().BoolVar(&options.DiscardNewerAddressBook, "discard-address-book", false, "override a newer address book that a stolen key signed")
 	reinstated := command.Flags().StringSlice("reinstate", nil, "`nodes` that get new keys for their existing disks, if their keys are revoked or from another copy of the admin directory")
-	options.Confirm = addConfirmationFlag(command, "continue even if keys become revoked, or revocations or groups of the discarded address book stay")
+	options.Confirm = addConfirmationFlag(command, "continue even if keys become revoked, stopped nodes may have an unknown revocation, or revocations or groups of the discarded address book stay")
 	requireFlags(command, "recovery-key")
 	return global.bindAdminWith(admin.OpenWithoutAuthorityKey, command, func(ctx context.Context, mesh *membership.Manager, _ []string) (err error) {
 		if options.ReinstatedNodes, err = parseEach(*reinstated, topology.ParseNodeID); err != nil {

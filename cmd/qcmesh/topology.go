@@ -192,13 +192,14 @@ func newDrainCommand(global *globalOptions) *cobra.Command {
 
 func newRetireCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "retire GROUP...", Short: "Permanently remove drained groups whose epochs are all pruned", Args: cobra.MinimumNArgs(1)}
+	confirm := addConfirmationFlag(command, "continue even if a group is stopped, and cannot hand over its statements")
 	addQuorumFlag(command)
 	return global.bindAdmin(command, func(ctx context.Context, mesh *membership.Manager, arguments []string) error {
 		groups, err := parseEach(arguments, parseGroupID)
 		if err != nil {
 			return err
 		}
-		result, err := mesh.RetireGroups(ctx, groups)
+		result, err := mesh.RetireGroups(ctx, groups, confirm)
 		if err != nil {
 			return err
 		}

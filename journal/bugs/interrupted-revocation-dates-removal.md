@@ -12,6 +12,6 @@ Two other fixes were rejected by argument. Writing the file only after the publi
 the recorded time override the generation's would not reach released checkers, and would date the removals in a rewritten file too late.
 
 **Cost.** Up to 0.5 s for each repeated revocation. Until the rerun, the mesh directory's file rejects those receipts.
-An interrupted `topology replace` keeps its time, because its new directory can publish the book by itself. That command requires a stopped node, so only a restart of that node gives late votes.
+An interrupted `topology replace` keeps its time, because its new directory can publish the book by itself. That command requires a stopped node, so only a restart of that node gives late votes. Its rerun, and a rotation, [were fixed later](removals-ignore-clock-samples.md).
 
 **Tests.** The script and `TestUnpublishedRevocationIsDatedByTheCommandThatPublishesIt` failed before the fix.

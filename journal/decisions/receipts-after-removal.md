@@ -36,6 +36,6 @@ The median does not help a node whose clock is ahead of most others', or a comma
 | Let two other votes date one late vote | Chosen, for a machine that does not answer, as in every replacement. Their keys must be valid at the late vote's time, so one correct clock among removed machines still voids their receipt. |
 
 The second rule passes one more case: a single removed machine with two members that have missed its revocation and whose clocks are behind. By the argument above, that gives no second digest.
-Two unmeasured clocks that are ahead remain a limit. Peers hold samples of such a clock in memory, which the command does not read.
+Two unmeasured clocks that are ahead remain a limit. Peers hold samples of such a clock in memory, which the command [now reads](../bugs/removals-ignore-clock-samples.md).
 
 **Tests.** `TestRemovalAllowsForAClockThatWasAhead`, `TestRemovalRecordsTheClockLeadOfTheRemovedMachine`, `TestRevocationMeasuresTheClockOfARunningNode`, `TestLimitUnreachableMachinesWithClocksAheadLoseTheirLastReceipts`.

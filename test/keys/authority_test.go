@@ -178,7 +178,9 @@ func TestEnrollmentKeepsTheRevocationOfAStoppedGroup(t *testing.T) {
 	old := backup{t: t, directory: copyAdminDirectory(t, mesh)}
 	mesh.RunCommand(exitSuccess, "identity", "revoke", "node-9", "--force")
 	mesh.KillNodes(meshtest.ListOwners(1)...)
-	old.runCommand(exitSuccess, "authority", "enroll", "--recovery-key", meshdirectory.GetInitialRecoveryKeyPath(mesh.Directory))
+	keyArgument := "--recovery-key=" + meshdirectory.GetInitialRecoveryKeyPath(mesh.Directory)
+	old.runCommand(exitError, "authority", "enroll", keyArgument).RequireText("only the stopped nodes node-5,node-6,node-7,node-8 have")
+	old.runCommand(exitSuccess, "authority", "enroll", keyArgument, "--yes")
 	meshtest.RequireEqual(t, "revoked nodes", old.listRevokedOwners(1), []topology.NodeID{9})
 }
 

@@ -140,7 +140,8 @@ func TestRotationOfALostKeyBesideAStoppedGroupRevokesNothing(t *testing.T) {
 	old := takeBackup(t, mesh)
 	mesh.KillNodes(7, 8, 9)
 	require.NoError(t, os.RemoveAll(filepath.Join(meshdirectory.GetAdminDirectory(old.directory), "authority-key.pem")))
-	old.rotateAuthority(exitSuccess)
+	old.rotateAuthority(exitError).RequireText("only the stopped nodes node-7,node-8,node-9 have")
+	old.rotateAuthority(exitSuccess, "--yes").RequireText("Generation: 2")
 	require.Equal(t, "count of revoked nodes", len(old.listRevokedOwners(1)), 0)
 }
 

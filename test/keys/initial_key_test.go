@@ -52,7 +52,7 @@ func TestFirstRotationNeedsNoEnrollmentAndNoAuthorityKey(t *testing.T) {
 	requireOldKeyRejected(t, thief.directory, 0)
 	owner.runCommand(exitSuccess, "topology", "add", "--nodes", "5")
 	require.Equal(t, "nodes that reject the dropped group's keys", owner.listRevokedOwners(1), []topology.NodeID{5, 6, 7, 8, 9})
-	owner.rotateAuthority(exitSuccess, "--next-recovery-key", nextPath).RequireText("Generation: 2")
+	owner.rotateAuthority(exitSuccess, "--next-recovery-key", nextPath, "--yes").RequireText("Generation: 2")
 }
 
 func TestFirstRotationDoesNotContradictAnInterruptedEnrollment(t *testing.T) {

@@ -174,7 +174,7 @@ func TestGroupThatIsRetiredWhileStoppedMayHaveReleasesUpToItsRetirement(t *testi
 	pruneEpoch(mesh, old)
 	mesh.KillNodes(meshtest.ListOwners(1)...)
 	beforeRetirement := takeTimestamp()
-	mesh.RunCommand(exitSuccess, "topology", "retire", "1")
+	mesh.RunCommand(exitSuccess, "topology", "retire", "1", "--yes")
 	listAcceptedRounds(t, mesh.Directory, exitReconcile, "--since", beforeRetirement)
 	listAcceptedRounds(t, mesh.Directory, exitSuccess, "--since", time.Now().Add(meshdirectory.ClockTolerance+time.Second).Format(time.RFC3339Nano))
 }
@@ -192,7 +192,7 @@ func TestRestoreFromBeforeTheDrainDoesNotNeedTheRetiredGroup(t *testing.T) {
 	pruneEpoch(mesh, first)
 	pruneEpoch(mesh, second)
 	mesh.KillNodes(meshtest.ListOwners(1)...)
-	mesh.RunCommand(exitSuccess, "topology", "retire", "1")
+	mesh.RunCommand(exitSuccess, "topology", "retire", "1", "--yes")
 
 	mesh.KillNodes(meshtest.ListOwners(0)...)
 	removeAnchors(t, mesh, meshtest.ListOwners(0)...)
@@ -223,7 +223,7 @@ func TestGroupThatLostItsWitnessesHoldsAfterARollback(t *testing.T) {
 	mesh.Resume()
 	mesh.RequireReason(meshtest.SignFirst(committee, round), certificate.ReasonQuorumMet)
 	mesh.KillNodes(meshtest.ListOwners(1, 2)...)
-	mesh.RunCommand(exitSuccess, "topology", "retire", "2")
+	mesh.RunCommand(exitSuccess, "topology", "retire", "2", "--yes")
 
 	for _, id := range owners {
 		meshtest.RequireNoError(t, meshdirectory.ReplaceDirectory(config.GetNodeDirectory(mesh.Directory, id), config.GetNodeDirectory(images, id)))
@@ -272,7 +272,8 @@ func TestRetireKeepsWaitingForNodesThatStopAnswering(t *testing.T) {
 			isKilled = true
 		}
 	}
-	_, err := membership.New(operator).RetireGroups(ctx, []topology.GroupID{1})
+	_, err := membership.New(operator).RetireGroups(ctx, []topology.GroupID{1}, nil)
 	require.ErrorContains(t, err, "has not sent its statements")
-	mesh.RunCommand(exitSuccess, "topology", "retire", "1").RequireText("node-5")
+	mesh.RunCommand(exitError, "topology", "retire", "1").RequireText("groups [1] have no running majority")
+	mesh.RunCommand(exitSuccess, "topology", "retire", "1", "--yes").RequireText("node-5")
 }

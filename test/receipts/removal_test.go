@@ -71,7 +71,7 @@ func TestReplacedMachinesThatKeepRunningSignNoValidReceipt(t *testing.T) {
 	meshtest.RunCommand(t, exitError, "receipt", "verify", earlierPath, "--ca", getCAPath(mesh)).RequireText(credentials.RevokedNodesFile)
 }
 
-// The nodes' clocks are an hour ahead of the one that dates the removal, and the command cannot reach them. Its
+// The nodes' clocks are an hour ahead of the one that dates the removal, and the command reaches neither them nor their peers. Its
 // file equals that of a removal an hour earlier with correct clocks, after which the machines kept running.
 func TestLimitUnreachableMachinesWithClocksAheadLoseTheirLastReceipts(t *testing.T) {
 	t.Parallel()
@@ -105,9 +105,11 @@ func TestLimitUnreachableMachinesWithClocksAheadLoseTheirLastReceipts(t *testing
 func TestRevocationMeasuresTheClockOfARunningNode(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 6)
-	mesh.KillNodes(4)
-	mesh.RunCommand(exitSuccess, "identity", "revoke", "node-4", "--force")
-	mesh.RunCommand(exitSuccess, "identity", "revoke", "node-5", "--force")
+	// After the restart, no peer has a sample of the clock of node-4.
+	mesh.KillNodes(0, 1, 2, 3, 4, 5)
+	mesh.StartNodes(0, 1, 2, 3, 5)
+	mesh.RunCommand(exitSuccess, "identity", "revoke", "node-4", "--force", "--yes")
+	mesh.RunCommand(exitSuccess, "identity", "revoke", "node-5", "--force", "--yes")
 	file, err := credentials.ReadRevokedNodesFile(filepath.Join(meshdirectory.GetClientDirectory(mesh.Directory), credentials.RevokedNodesFile))
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "clock leads", file.ClockLeadsMs, map[string]map[topology.KeyGeneration]int64{"node-5": {file.MinKeyGenerations["node-5"]: 0}})

@@ -52,6 +52,7 @@ func describeVerifier(v *protocol.Verifier) *qcmeshv1.GetStatusResponse {
 		BootId:               uint64(recovery.Boot),
 		BootAgeMillis:        uint64(max(v.Now.Sub(v.StartTime).Milliseconds(), 0)),
 		UnixTimeMs:           uint64(v.Now.UnixMilli()),
+		PeerClocks:           listPeerClocks(v),
 		NeedsRestore:         recovery.NeedsRestore,
 		NeedsResume:          recovery.NeedsResume,
 		DiskTrust:            recovery.Trust.String(),
@@ -70,6 +71,15 @@ func describeVerifier(v *protocol.Verifier) *qcmeshv1.GetStatusResponse {
 		AddressBookVersion:   v.Log.Members.GetAddressBook().Version,
 		RestoreId:            max(recovery.RestoreID, v.Registry.Groups.GetRestoreID(v.Group)),
 	}
+}
+
+func listPeerClocks(v *protocol.Verifier) (clocks []*qcmeshv1.PeerClock) {
+	for slot := range v.Layout.Replicas {
+		if peerTime, isSampled := v.Replica.EstimatePeerTime(slot); isSampled {
+			clocks = append(clocks, &qcmeshv1.PeerClock{NodeId: v.Layout.Owner(v.Group, slot).String(), UnixTimeMs: uint64(max(peerTime.UnixMilli(), 0))})
+		}
+	}
+	return clocks
 }
 
 func listAwaitedGroups(v *protocol.Verifier) (groups []uint32) {

@@ -42,7 +42,7 @@ type RotationOptions struct {
 
 // EnrollRecoveryKey makes the key at path, which it creates if needed, the only one that
 // can replace the authority key, which changes too. The log comes first, because it admits only one enrollment.
-func (a *Manager) EnrollRecoveryKey(ctx context.Context, path string) (*Authority, error) {
+func (a *Manager) EnrollRecoveryKey(ctx context.Context, path string, confirm membership.ConfirmFunc) (*Authority, error) {
 	statuses, err := a.FetchStatusesForChange(ctx)
 	if err != nil {
 		return nil, err
@@ -56,6 +56,11 @@ func (a *Manager) EnrollRecoveryKey(ctx context.Context, path string) (*Authorit
 		}
 		if enrolled, err = a.fetchLoggedChain(ctx, statuses); err != nil {
 			return nil, err
+		}
+		if question := a.describeUnreadRevocations(&a.Mesh.AddressBook, statuses, nil); question != "" {
+			if err := confirm(ctx, question); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if len(enrolled) > 0 {
@@ -134,7 +139,7 @@ func (a *Manager) RotateAuthority(ctx context.Context, options RotationOptions) 
 		recoveryKey = nextRecoveryKey // An earlier run of this command has replaced the recovery key.
 	}
 	if err := a.Mesh.RotateAuthority(recoveryKey, nextRecoveryKey, meshdirectory.Rotation{
-		Book: plan.book, DiscardedGroups: plan.unusedGroups, Reinstated: plan.reinstated, DroppedGeneration: plan.droppedGeneration,
+		Book: plan.book, DiscardedGroups: plan.unusedGroups, Reinstated: plan.reinstated, Redated: plan.redated, DroppedGeneration: plan.droppedGeneration,
 	}); err != nil {
 		return nil, err
 	}

@@ -30,6 +30,8 @@ type rotationPlan struct {
 	foreignNodes []topology.NodeID
 	// reinstated get a new key of the minimum generation that book has for them.
 	reinstated []topology.NodeID
+	// redated have a revocation that only the admin directory has.
+	redated []topology.NodeID
 	// droppedGeneration is the highest minimum key generation of the nodes that a discarded book has, and book lacks.
 	droppedGeneration topology.KeyGeneration
 }
@@ -98,6 +100,9 @@ func (a *Manager) planRotation(ctx context.Context, options RotationOptions, rec
 		}
 		questions = append(questions, question)
 	}
+	if question := a.describeUnreadRevocations(&plan.book, statuses, plan.unusedGroups); question != "" {
+		questions = append(questions, question)
+	}
 	if err := a.reviewForeignKeys(plan, discarded, options.ReinstatedNodes); err != nil {
 		return nil, err
 	}
@@ -106,6 +111,8 @@ func (a *Manager) planRotation(ctx context.Context, options RotationOptions, rec
 			return nil, err
 		}
 	}
+	revoked := slices.DeleteFunc(a.ListRevokedNodes(), func(node topology.NodeID) bool { return !plan.book.GetKeys(node).AwaitsReplacement })
+	plan.redated = a.DeleteUnpublishedRemovalTimes(statuses, revoked)
 	plan.reinstateNodes(options.ReinstatedNodes)
 	return plan, ctx.Err()
 }
@@ -293,7 +300,8 @@ func (p *rotationPlan) keepRevocations(discarded *topology.AddressBook) []topolo
 func (a *Manager) retireUnusedGroups(ctx context.Context, groups []topology.GroupID) (string, error) {
 	_, err := a.Apply(ctx, &registry.Update{Drains: groups})
 	if err == nil {
-		_, err = a.RetireGroups(ctx, groups)
+		// The machines may be a thief's, so the rotation does not depend on their statements.
+		_, err = a.RetireGroups(ctx, groups, func(context.Context, string) error { return nil })
 	}
 	if err != nil {
 		return "", fmt.Errorf("the rotation is complete, but groups %v of the discarded address book need `qcmesh topology drain` and `retire`: %w", groups, err)

@@ -25,8 +25,11 @@ func (a *Manager) RevokeNode(ctx context.Context, id topology.NodeID, confirm Co
 		clientErr = a.Mesh.UpdateClientDirectory()
 	} else if err := a.confirmNodeRevocation(ctx, statuses, id, confirm); err != nil {
 		return nil, err
-	} else if err := a.Mesh.RevokeNode(id); err != nil {
-		return nil, err
+	} else {
+		a.DeleteUnpublishedRemovalTimes(statuses, []topology.NodeID{id})
+		if err := a.Mesh.RevokeNode(id); err != nil {
+			return nil, err
+		}
 	}
 	a.UseOwnAddressBook()
 	holders, err := a.commitAddressBook(ctx, statuses)
@@ -47,23 +50,41 @@ func (a *Manager) RevokeNode(ctx context.Context, id topology.NodeID, confirm Co
 	return warnings, clientErr
 }
 
-// repeatUnpublishedRevocations dates each revocation anew that only the admin directory has: its key has cast real votes since.
+// DeleteUnpublishedRemovalTimes deletes the time of each removal among ids that only the admin directory has: its key has cast real votes since.
 // A majority of the registry group would know of a confirmed one, and the node's own group of one that has taken effect.
-func (a *Manager) repeatUnpublishedRevocations(statuses []meshclient.StatusReply) {
+// It returns those nodes, and the caller must give them new key generations.
+func (a *Manager) DeleteUnpublishedRemovalTimes(statuses []meshclient.StatusReply, ids []topology.NodeID) (unpublished []topology.NodeID) {
 	answering, reported := meshclient.ListAnswering(statuses), a.JoinReportedGenerations(statuses)
 	if len(answering) == 0 || a.Mesh.IsReadOnly {
-		return
+		return nil
 	}
-	for _, id := range a.ListNodes() {
-		keys, withNode := a.Mesh.AddressBook.GetKeys(id), append(slices.Clip(answering), id)
-		if !keys.AwaitsReplacement || reported[id] >= keys.MinGeneration ||
-			!a.HasMajority(withNode, topology.RegistryGroup) || !a.HasMajority(withNode, a.GetGroup(id)) {
+	for _, id := range ids {
+		withNode := append(slices.Clip(answering), id)
+		if reported[id] >= a.Mesh.AddressBook.GetKeys(id).MinGeneration || !a.HasMajority(withNode, topology.RegistryGroup) || !a.HasMajority(withNode, a.GetGroup(id)) {
 			continue
 		}
-		// A failure must not keep the revocation from the nodes.
-		if err := a.Mesh.RepeatRevocation(id); err != nil {
-			a.ReportProgress("warning: the removal of %s may keep the time of an interrupted command, which makes its later receipts invalid: %v", id, err)
-		}
+		unpublished = append(unpublished, id)
+		a.warnAboutRemovalTime(id, a.Mesh.DeleteRemovalTime(id))
+	}
+	return unpublished
+}
+
+// warnAboutRemovalTime reports err, if it is not nil. A failure to date a removal must not keep it from the nodes.
+func (a *Manager) warnAboutRemovalTime(id topology.NodeID, err error) {
+	if err != nil {
+		a.ReportProgress("warning: the removal of %s may keep the time of an interrupted command, which makes its later receipts invalid: %v", id, err)
+	}
+}
+
+// ListRevokedNodes returns the nodes that have no valid key in the admin directory's address book.
+func (a *Manager) ListRevokedNodes() []topology.NodeID {
+	return slices.DeleteFunc(a.ListNodes(), func(id topology.NodeID) bool { return !a.Mesh.AddressBook.GetKeys(id).AwaitsReplacement })
+}
+
+// repeatUnpublishedRevocations dates each revocation anew that only the admin directory has.
+func (a *Manager) repeatUnpublishedRevocations(statuses []meshclient.StatusReply) {
+	for _, id := range a.DeleteUnpublishedRemovalTimes(statuses, a.ListRevokedNodes()) {
+		a.warnAboutRemovalTime(id, a.Mesh.RevokeNode(id))
 		a.UseOwnAddressBook()
 	}
 }

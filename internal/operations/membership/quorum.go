@@ -29,7 +29,7 @@ func (a *Manager) WaitForQuorum(ctx context.Context, fetch func(context.Context)
 		return nil
 	})
 	a.Mesh.Reports.ClockLag = a.MeasureClockLag(statuses, time.Now())
-	a.Mesh.Reports.NodeClocks = meshclient.MeasureNodeClocks(statuses, a.Mesh.Reports.ClockLag)
+	a.Mesh.Reports.NodeClocks = a.MeasureNodeClocks(statuses, a.Mesh.Reports.ClockLag)
 	return statuses, cmp.Or(err, timeoutErr)
 }
 

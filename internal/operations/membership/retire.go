@@ -19,9 +19,9 @@ type Retirement struct {
 	Warnings []string           `json:"warnings,omitempty"`
 }
 
-// RetireGroups removes drained groups whose epochs are all pruned. It does not need
-// their nodes to run. After a failure or an interruption, it can run again.
-func (a *Manager) RetireGroups(ctx context.Context, groups []topology.GroupID) (*Retirement, error) {
+// RetireGroups removes drained groups whose epochs are all pruned. If their nodes
+// do not run, it calls confirm. After a failure or an interruption, it can run again.
+func (a *Manager) RetireGroups(ctx context.Context, groups []topology.GroupID, confirm ConfirmFunc) (*Retirement, error) {
 	groups = slices.Compact(slices.Sorted(slices.Values(groups)))
 	for _, group := range groups {
 		if err := a.DiscoverGroup(ctx, group); err != nil {
@@ -37,6 +37,12 @@ func (a *Manager) RetireGroups(ctx context.Context, groups []topology.GroupID) (
 		return nil, err
 	}
 	change, err := a.changeTopology(ctx, func(statuses []meshclient.StatusReply) ([]topology.NodeID, error) {
+		if stopped := slices.DeleteFunc(slices.Clone(remaining), func(group topology.GroupID) bool { return a.HasMajority(meshclient.ListAnswering(statuses), group) }); len(stopped) > 0 {
+			if err := confirm(ctx, fmt.Sprintf("groups %v have no running majority, so their statements for pruned keys are lost, and a conflict with one gives no evidence; "+
+				"start those groups unless their disks are lost", stopped)); err != nil {
+				return nil, err
+			}
+		}
 		// A node without the prunes would still send their keys to groups.
 		if err := a.WaitForLongestLog(ctx, slices.DeleteFunc(slices.Clone(statuses), func(status meshclient.StatusReply) bool {
 			return slices.Contains(groups, a.Layout.Group(status.Node))
@@ -123,7 +129,7 @@ func (a *Manager) waitForTransfers(ctx context.Context, statuses []meshclient.St
 	return a.WaitUntil(ctx, func() error {
 		for _, group := range retiring {
 			if err := a.checkTransfers(lastAnswers.merge(a.FetchStatuses(ctx, a.ListOwners(group))), logSize); err != nil {
-				return fmt.Errorf("%w; start the groups that remain, or stop group %d and run the command again to retire it without those statements", err, group)
+				return fmt.Errorf("%w; start the groups that remain, or stop group %d and run the command again with --yes to retire it without those statements", err, group)
 			}
 		}
 		return nil

@@ -200,6 +200,7 @@ func (a *Manager) ReplaceNodes(ctx context.Context, plan func(*topology.AddressB
 		if err := a.confirmReplacements(ctx, statuses, slices.DeleteFunc(slices.Clone(ids), a.IsUncounted), confirm); err != nil {
 			return nil, err
 		}
+		a.DeleteUnpublishedRemovalTimes(statuses, ids)
 		return ids, a.Mesh.ReplaceNodes(replacements)
 	})
 	if err == nil {

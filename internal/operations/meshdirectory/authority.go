@@ -145,6 +145,8 @@ type Rotation struct {
 	DiscardedGroups []topology.GroupID
 	// Reinstated get a new key of their minimum generation in Nodes, and keep their disks.
 	Reinstated []topology.NodeID
+	// Redated get a minimum generation from the clock, because no node has received their removal.
+	Redated []topology.NodeID
 	// DroppedGeneration is the highest key generation of the nodes that the mesh had and Nodes lacks.
 	DroppedGeneration topology.KeyGeneration
 }
@@ -231,6 +233,9 @@ func (m *Mesh) beginGeneration(signer authority.Signer, rotation Rotation) error
 	return m.changeAddressBookAs(signer, func(c *bookChange) error {
 		rotation.Book.Version, rotation.Book.IsFirstFormat = c.book.Version, false
 		*c.book, m.Reports.IsAddressBookCurrent = rotation.Book, true
+		for _, id := range rotation.Redated {
+			c.book.Find(id).Keys.MinGeneration = c.chooseKeyGeneration(id)
+		}
 		for _, id := range rotation.Reinstated {
 			if err := c.reissueKey(id); err != nil {
 				return err

@@ -17,12 +17,12 @@ func (m *Mesh) RevokeNode(id topology.NodeID) error {
 	})
 }
 
-// RepeatRevocation is RevokeNode for a revocation in the address book that no node has received. The key has stayed in use,
-// so the earlier removal time is deleted. A checker also reads a time from the key generation, so that must be new too.
-func (m *Mesh) RepeatRevocation(id topology.NodeID) error {
+// DeleteRemovalTime deletes the time of the last removal of node id, which no node has received, so that the key has stayed in use.
+// A checker also reads a time from the key generation, so the caller must then give the node a new one.
+func (m *Mesh) DeleteRemovalTime(id topology.NodeID) error {
 	name, generation := id.String(), m.AddressBook.GetKeys(id).MinGeneration
 	for _, directory := range m.listRevocationDirectories() {
-		file, _, _ := credentials.FindRevokedNodesFile(directory) // RevokeNode replaces a damaged file.
+		file, _, _ := credentials.FindRevokedNodesFile(directory) // The next change replaces a damaged file.
 		if _, isRecorded := file.RemovalTimes[name][generation]; !isRecorded {
 			continue
 		}
@@ -35,7 +35,7 @@ func (m *Mesh) RepeatRevocation(id topology.NodeID) error {
 			return err
 		}
 	}
-	return m.RevokeNode(id)
+	return nil
 }
 
 // RevokeThrough writes an address book that revokes each node's keys up to and including its generation in generations.

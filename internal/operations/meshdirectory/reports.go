@@ -22,7 +22,7 @@ type NodeReports struct {
 	ReportedGenerations map[topology.NodeID]topology.KeyGeneration
 	// ClockLag is how far this machine's clock is behind most nodes'. Key generations and removal times include it.
 	ClockLag time.Duration
-	// NodeClocks has the clocks of the nodes that have answered. A removal records that of the removed machine.
+	// NodeClocks has the clocks of the nodes that have answered, or whose peers have. A removal records that of the removed machine.
 	NodeClocks map[topology.NodeID]credentials.NodeClock
 	// FetchedBooks are signed address books of nodes. Client directories also get their revocations.
 	FetchedBooks []*topology.AddressBook

@@ -19,6 +19,10 @@ const (
 // clockSample pairs the time in a peer's message with the local time of its arrival.
 type clockSample struct{ peerTime, arrival time.Time }
 
+func (s clockSample) estimatePeerTime(now time.Time) time.Time {
+	return s.peerTime.Add(now.Sub(s.arrival))
+}
+
 // peerClocks has, by slot, the last sample of each other owner of the group.
 type peerClocks [topology.MaxReplicas]clockSample
 
@@ -34,7 +38,7 @@ func (p *peerClocks) correctTime(now time.Time, isTieLate bool) time.Time {
 	offsets := make([]time.Duration, 0, len(p)+1)
 	for _, sample := range p {
 		if !sample.arrival.IsZero() {
-			offsets = append(offsets, sample.peerTime.Add(now.Sub(sample.arrival)).Sub(now))
+			offsets = append(offsets, sample.estimatePeerTime(now).Sub(now))
 		}
 	}
 	if len(offsets) < minClockSampleCount {
@@ -53,6 +57,12 @@ func (p *peerClocks) correctTime(now time.Time, isTieLate bool) time.Time {
 		return now.Add(median)
 	}
 	return now
+}
+
+// EstimatePeerTime returns what the clock of the owner in slot shows, if it has run on since its last message.
+func (r *Replica) EstimatePeerTime(slot int) (peerTime time.Time, isSampled bool) {
+	sample := r.rechecks.clocks[slot]
+	return sample.estimatePeerTime(r.host.Now), !sample.arrival.IsZero()
 }
 
 // GetGroupTime returns the time by which this owner dates marks. Its peers

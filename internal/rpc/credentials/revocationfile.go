@@ -29,7 +29,7 @@ type RevokedNodes struct {
 	MinKeyGenerations map[string]topology.KeyGeneration `json:"minKeyGenerations"`
 	// RemovalTimes has, for each minimum that a node has had, a time by which the keys below it were removed.
 	RemovalTimes map[string]map[topology.KeyGeneration]time.Time `json:"removalTimes,omitempty"`
-	// ClockLeadsMs has, for each of those removals at which the machine answered, how far its clock was ahead, in milliseconds.
+	// ClockLeadsMs has, for each of those removals at which the machine or its peers reported its clock, how far that was ahead, in milliseconds.
 	ClockLeadsMs map[string]map[topology.KeyGeneration]int64 `json:"clockLeadsMs,omitempty"`
 }
 

@@ -302,7 +302,7 @@ func (h *commandHost) runRetireCommands(*workload) {
 	h.applyWithCommand(h.buildPrunesOfGroups(groups))
 	h.waitUntilSettled()
 	h.requireCommand("topology retire", func(ctx context.Context, session *admin.Admin) error {
-		_, err := membership.New(session).RetireGroups(ctx, groups)
+		_, err := membership.New(session).RetireGroups(ctx, groups, confirmAnyStep)
 		return err
 	})
 	if h.drawBool(0.5) {

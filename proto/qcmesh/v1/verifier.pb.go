@@ -2944,7 +2944,9 @@ type GetStatusResponse struct {
 	AwaitedGroups []uint32 `protobuf:"varint,160,rep,packed,name=awaited_groups,json=awaitedGroups,proto3" json:"awaited_groups,omitempty"`
 	// From an owner of group 0: why it cannot write to its anchor directory. It still
 	// decides certificates, but may not vote for a registry change or a proof.
-	ArchiveError  string `protobuf:"bytes,180,opt,name=archive_error,json=archiveError,proto3" json:"archive_error,omitempty"`
+	ArchiveError string `protobuf:"bytes,180,opt,name=archive_error,json=archiveError,proto3" json:"archive_error,omitempty"`
+	// The other owners of this node's group from which it has had a message since its start.
+	PeerClocks    []*PeerClock `protobuf:"bytes,190,rep,name=peer_clocks,json=peerClocks,proto3" json:"peer_clocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3273,6 +3275,66 @@ func (x *GetStatusResponse) GetArchiveError() string {
 	return ""
 }
 
+func (x *GetStatusResponse) GetPeerClocks() []*PeerClock {
+	if x != nil {
+		return x.PeerClocks
+	}
+	return nil
+}
+
+// PeerClock is the time in a peer's last message, plus the time since its arrival.
+type PeerClock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        string                 `protobuf:"bytes,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	UnixTimeMs    uint64                 `protobuf:"varint,2,opt,name=unix_time_ms,json=unixTimeMs,proto3" json:"unix_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerClock) Reset() {
+	*x = PeerClock{}
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerClock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerClock) ProtoMessage() {}
+
+func (x *PeerClock) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerClock.ProtoReflect.Descriptor instead.
+func (*PeerClock) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *PeerClock) GetNodeId() string {
+	if x != nil {
+		return x.NodeId
+	}
+	return ""
+}
+
+func (x *PeerClock) GetUnixTimeMs() uint64 {
+	if x != nil {
+		return x.UnixTimeMs
+	}
+	return 0
+}
+
 // Observation is a log position that a node has reported as durable.
 type Observation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3285,7 +3347,7 @@ type Observation struct {
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[36]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3297,7 +3359,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[36]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3310,7 +3372,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{36}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Observation) GetNodeId() string {
@@ -3346,7 +3408,7 @@ type KeyRevocation struct {
 
 func (x *KeyRevocation) Reset() {
 	*x = KeyRevocation{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[37]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3358,7 +3420,7 @@ func (x *KeyRevocation) String() string {
 func (*KeyRevocation) ProtoMessage() {}
 
 func (x *KeyRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[37]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3371,7 +3433,7 @@ func (x *KeyRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRevocation.ProtoReflect.Descriptor instead.
 func (*KeyRevocation) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{37}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *KeyRevocation) GetNodeId() string {
@@ -3416,7 +3478,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[38]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3428,7 +3490,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[38]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3441,7 +3503,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{38}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Usage) GetCpuSeconds() float64 {
@@ -3528,7 +3590,7 @@ type ReasonCount struct {
 
 func (x *ReasonCount) Reset() {
 	*x = ReasonCount{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[39]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3540,7 +3602,7 @@ func (x *ReasonCount) String() string {
 func (*ReasonCount) ProtoMessage() {}
 
 func (x *ReasonCount) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[39]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3553,7 +3615,7 @@ func (x *ReasonCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReasonCount.ProtoReflect.Descriptor instead.
 func (*ReasonCount) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{39}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReasonCount) GetReason() Reason {
@@ -3822,7 +3884,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1b\n" +
-	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\xa9\r\n" +
+	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\xe1\r\n" +
 	"\x11GetStatusResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x125\n" +
@@ -3875,7 +3937,13 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\x14from_earlier_release\x18q \x01(\bR\x12fromEarlierRelease\x12F\n" +
 	"\x10registry_summary\x18\x96\x01 \x01(\v2\x1a.qcmesh.v1.RegistrySummaryR\x0fregistrySummary\x12&\n" +
 	"\x0eawaited_groups\x18\xa0\x01 \x03(\rR\rawaitedGroups\x12$\n" +
-	"\rarchive_error\x18\xb4\x01 \x01(\tR\farchiveError\"d\n" +
+	"\rarchive_error\x18\xb4\x01 \x01(\tR\farchiveError\x126\n" +
+	"\vpeer_clocks\x18\xbe\x01 \x03(\v2\x14.qcmesh.v1.PeerClockR\n" +
+	"peerClocks\"F\n" +
+	"\tPeerClock\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12 \n" +
+	"\funix_time_ms\x18\x02 \x01(\x04R\n" +
+	"unixTimeMs\"d\n" +
 	"\vObservation\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
@@ -3958,7 +4026,7 @@ func file_qcmesh_v1_verifier_proto_rawDescGZIP() []byte {
 }
 
 var file_qcmesh_v1_verifier_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_qcmesh_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_qcmesh_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_qcmesh_v1_verifier_proto_goTypes = []any{
 	(Verdict)(0),                   // 0: qcmesh.v1.Verdict
 	(Reason)(0),                    // 1: qcmesh.v1.Reason
@@ -4000,10 +4068,11 @@ var file_qcmesh_v1_verifier_proto_goTypes = []any{
 	(*DisabledEpoch)(nil),          // 37: qcmesh.v1.DisabledEpoch
 	(*Checkpoint)(nil),             // 38: qcmesh.v1.Checkpoint
 	(*GetStatusResponse)(nil),      // 39: qcmesh.v1.GetStatusResponse
-	(*Observation)(nil),            // 40: qcmesh.v1.Observation
-	(*KeyRevocation)(nil),          // 41: qcmesh.v1.KeyRevocation
-	(*Usage)(nil),                  // 42: qcmesh.v1.Usage
-	(*ReasonCount)(nil),            // 43: qcmesh.v1.ReasonCount
+	(*PeerClock)(nil),              // 40: qcmesh.v1.PeerClock
+	(*Observation)(nil),            // 41: qcmesh.v1.Observation
+	(*KeyRevocation)(nil),          // 42: qcmesh.v1.KeyRevocation
+	(*Usage)(nil),                  // 43: qcmesh.v1.Usage
+	(*ReasonCount)(nil),            // 44: qcmesh.v1.ReasonCount
 }
 var file_qcmesh_v1_verifier_proto_depIdxs = []int32{
 	4,  // 0: qcmesh.v1.Certificate.signatures:type_name -> qcmesh.v1.Signature
@@ -4034,34 +4103,35 @@ var file_qcmesh_v1_verifier_proto_depIdxs = []int32{
 	38, // 25: qcmesh.v1.ExportRegistryResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
 	37, // 26: qcmesh.v1.RegistrySummary.disabled_epochs:type_name -> qcmesh.v1.DisabledEpoch
 	38, // 27: qcmesh.v1.GetStatusResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
-	42, // 28: qcmesh.v1.GetStatusResponse.usage:type_name -> qcmesh.v1.Usage
-	41, // 29: qcmesh.v1.GetStatusResponse.key_revocations:type_name -> qcmesh.v1.KeyRevocation
-	40, // 30: qcmesh.v1.GetStatusResponse.observations:type_name -> qcmesh.v1.Observation
+	43, // 28: qcmesh.v1.GetStatusResponse.usage:type_name -> qcmesh.v1.Usage
+	42, // 29: qcmesh.v1.GetStatusResponse.key_revocations:type_name -> qcmesh.v1.KeyRevocation
+	41, // 30: qcmesh.v1.GetStatusResponse.observations:type_name -> qcmesh.v1.Observation
 	36, // 31: qcmesh.v1.GetStatusResponse.registry_summary:type_name -> qcmesh.v1.RegistrySummary
-	43, // 32: qcmesh.v1.Usage.reason_counts:type_name -> qcmesh.v1.ReasonCount
-	1,  // 33: qcmesh.v1.ReasonCount.reason:type_name -> qcmesh.v1.Reason
-	0,  // 34: qcmesh.v1.ReasonCount.verdict:type_name -> qcmesh.v1.Verdict
-	7,  // 35: qcmesh.v1.VerifierService.Verify:input_type -> qcmesh.v1.VerifyRequest
-	13, // 36: qcmesh.v1.VerifierService.VerifyStream:input_type -> qcmesh.v1.VerifyStreamRequest
-	18, // 37: qcmesh.v1.VerifierService.ListEvidence:input_type -> qcmesh.v1.ListEvidenceRequest
-	22, // 38: qcmesh.v1.VerifierService.WatchEvidence:input_type -> qcmesh.v1.WatchEvidenceRequest
-	24, // 39: qcmesh.v1.VerifierService.GetRecord:input_type -> qcmesh.v1.GetRecordRequest
-	28, // 40: qcmesh.v1.VerifierService.GetTopology:input_type -> qcmesh.v1.GetTopologyRequest
-	32, // 41: qcmesh.v1.VerifierService.ExportRegistry:input_type -> qcmesh.v1.ExportRegistryRequest
-	35, // 42: qcmesh.v1.VerifierService.GetStatus:input_type -> qcmesh.v1.GetStatusRequest
-	8,  // 43: qcmesh.v1.VerifierService.Verify:output_type -> qcmesh.v1.VerifyResponse
-	14, // 44: qcmesh.v1.VerifierService.VerifyStream:output_type -> qcmesh.v1.VerifyStreamResponse
-	21, // 45: qcmesh.v1.VerifierService.ListEvidence:output_type -> qcmesh.v1.ListEvidenceResponse
-	23, // 46: qcmesh.v1.VerifierService.WatchEvidence:output_type -> qcmesh.v1.WatchEvidenceResponse
-	27, // 47: qcmesh.v1.VerifierService.GetRecord:output_type -> qcmesh.v1.GetRecordResponse
-	31, // 48: qcmesh.v1.VerifierService.GetTopology:output_type -> qcmesh.v1.GetTopologyResponse
-	33, // 49: qcmesh.v1.VerifierService.ExportRegistry:output_type -> qcmesh.v1.ExportRegistryResponse
-	39, // 50: qcmesh.v1.VerifierService.GetStatus:output_type -> qcmesh.v1.GetStatusResponse
-	43, // [43:51] is the sub-list for method output_type
-	35, // [35:43] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	40, // 32: qcmesh.v1.GetStatusResponse.peer_clocks:type_name -> qcmesh.v1.PeerClock
+	44, // 33: qcmesh.v1.Usage.reason_counts:type_name -> qcmesh.v1.ReasonCount
+	1,  // 34: qcmesh.v1.ReasonCount.reason:type_name -> qcmesh.v1.Reason
+	0,  // 35: qcmesh.v1.ReasonCount.verdict:type_name -> qcmesh.v1.Verdict
+	7,  // 36: qcmesh.v1.VerifierService.Verify:input_type -> qcmesh.v1.VerifyRequest
+	13, // 37: qcmesh.v1.VerifierService.VerifyStream:input_type -> qcmesh.v1.VerifyStreamRequest
+	18, // 38: qcmesh.v1.VerifierService.ListEvidence:input_type -> qcmesh.v1.ListEvidenceRequest
+	22, // 39: qcmesh.v1.VerifierService.WatchEvidence:input_type -> qcmesh.v1.WatchEvidenceRequest
+	24, // 40: qcmesh.v1.VerifierService.GetRecord:input_type -> qcmesh.v1.GetRecordRequest
+	28, // 41: qcmesh.v1.VerifierService.GetTopology:input_type -> qcmesh.v1.GetTopologyRequest
+	32, // 42: qcmesh.v1.VerifierService.ExportRegistry:input_type -> qcmesh.v1.ExportRegistryRequest
+	35, // 43: qcmesh.v1.VerifierService.GetStatus:input_type -> qcmesh.v1.GetStatusRequest
+	8,  // 44: qcmesh.v1.VerifierService.Verify:output_type -> qcmesh.v1.VerifyResponse
+	14, // 45: qcmesh.v1.VerifierService.VerifyStream:output_type -> qcmesh.v1.VerifyStreamResponse
+	21, // 46: qcmesh.v1.VerifierService.ListEvidence:output_type -> qcmesh.v1.ListEvidenceResponse
+	23, // 47: qcmesh.v1.VerifierService.WatchEvidence:output_type -> qcmesh.v1.WatchEvidenceResponse
+	27, // 48: qcmesh.v1.VerifierService.GetRecord:output_type -> qcmesh.v1.GetRecordResponse
+	31, // 49: qcmesh.v1.VerifierService.GetTopology:output_type -> qcmesh.v1.GetTopologyResponse
+	33, // 50: qcmesh.v1.VerifierService.ExportRegistry:output_type -> qcmesh.v1.ExportRegistryResponse
+	39, // 51: qcmesh.v1.VerifierService.GetStatus:output_type -> qcmesh.v1.GetStatusResponse
+	44, // [44:52] is the sub-list for method output_type
+	36, // [36:44] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_qcmesh_v1_verifier_proto_init() }
@@ -4080,7 +4150,7 @@ func file_qcmesh_v1_verifier_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcmesh_v1_verifier_proto_rawDesc), len(file_qcmesh_v1_verifier_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,7 +25,7 @@ def run_test(work_directory):
     mesh.stop_nodes(range(10, 15), signal.SIGTERM)
     mesh.start_nodes(range(15 if IS_CONTROL else 10))
     require_condition(lambda: all(mesh.get_status(node).get("ready") for node in NODES), "group 0")
-    result = subprocess.run([QCMESH, "authority", "enroll", "--adopt", "node-14", "--recovery-key", f"{mesh.directory}/recovery-key.pem", "--directory", f"{work_directory}/backup"], text=True, capture_output=True)
+    result = subprocess.run([QCMESH, "authority", "enroll", "--yes", "--adopt", "node-14", "--recovery-key", f"{mesh.directory}/recovery-key.pem", "--directory", f"{work_directory}/backup"], text=True, capture_output=True)
     print(result.returncode, result.stdout[:300], result.stderr[:300])
     result.check_returncode()
     if not IS_CONTROL:

@@ -16,7 +16,7 @@ def run_test(work_directory):
     mesh.stop_nodes([0, 1])
     mesh.start_nodes([2, 3, 4])
     wait_for_answers(mesh, [2, 3, 4])
-    run_verbose(operator, "authority", "rotate", *key_arguments, "--timeout", "2s")
+    run_verbose(operator, "authority", "rotate", *key_arguments, "--yes", "--timeout", "2s")
     copy_book(mesh, operator, [0, 1])
     mesh.start_nodes([0, 1])
     wait_for_answers(mesh, [0, 1])
