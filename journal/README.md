@@ -396,6 +396,8 @@ Bugs:
 - [`registry verify` passed a rollback, and omitted inherited revocations](bugs/comparison-passes-rollbacks.md)
 - [Revocations did not reach running clients, and a missing file made receipts valid](bugs/revocation-file-not-applied.md)
 - [An interrupted revocation made real receipts invalid](bugs/interrupted-revocation-dates-removal.md)
+- [Three more removals made real receipts invalid](bugs/removals-ignore-clock-samples.md)
+- [Key changes and retirements dropped what only stopped nodes had](bugs/stopped-nodes-lose-revocations.md)
 - [Votes from both sides of a quarantine formed a receipt](bugs/receipt-across-a-quarantine.md)
 - [The documented receipt rules rejected receipts under a name-constrained CA](bugs/receipt-rules-constrained-names.md)
 - [A saved stream response was called invalid](bugs/stream-response-receipt.md)
@@ -700,6 +702,7 @@ Decisions:
 - [Fault tests that were weakened, or kept faults apart](decisions/stricter-fault-tests.md)
 - [Checking direct votes](decisions/vote-review.md)
 - [The simulator runs the operator's commands](decisions/simulated-commands.md)
+- [Which cases are limits](decisions/review-of-limits.md)
 - [What the fourth release reached, missed and did not try](decisions/state-of-the-goals.md)
 
 Bugs:
