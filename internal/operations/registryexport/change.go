@@ -71,6 +71,8 @@ type registration struct {
 	epoch, registrySize uint64
 	// changeCount includes the epoch's own change, if it has one.
 	changeCount int
+	// isReplayed means that a restore has registered an epoch of an abandoned log.
+	isReplayed bool
 }
 
 func getQuorum(committee *registry.Committee) Quorum {
@@ -93,7 +95,7 @@ func (h *History) addEpoch(epoch *registry.Committee) {
 		h.Changes, committee.changes = append(h.Changes, change), append(committee.changes, change)
 	}
 	committee.latest = *epoch
-	committee.registrations = append(committee.registrations, registration{epoch.Epoch, h.State.Size(), len(committee.changes)})
+	committee.registrations = append(committee.registrations, registration{epoch.Epoch, h.State.Size(), len(committee.changes), epoch.Restored})
 }
 
 // listMembersNotIn compares IDs, because an ID and its key are paired permanently.

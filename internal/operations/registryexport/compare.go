@@ -56,14 +56,14 @@ func Compare(logs [2]*History, names [2]string) (*Comparison, error) {
 		c.Relation = RelationConsistent
 		c.Message = fmt.Sprintf("%s has all %d entries of %s, and %d more", names[1], c.CommonSize, names[0], newer.Size()-c.CommonSize)
 	case newer.Size() == c.CommonSize || newerRestoreID < olderRestoreID:
-		c.Relation, c.LostFacts = RelationRollback, listLostFacts(logs[0], newer, c.CommonSize)
+		c.Relation, c.LostFacts = RelationRollback, listLostFacts(logs[0], logs[1], c.CommonSize)
 		c.Message = fmt.Sprintf("%s lacks the last %d entries of %s, and has no later restore of group 0; keep both files, and check that the older export is the first argument",
 			names[1], lostEntryCount, names[0])
 	case newerRestoreID == olderRestoreID:
 		c.Relation = RelationFork
 		c.Message = fmt.Sprintf("%s and %s differ after %d entries, and neither has a later restore of group 0; keep both files", names[0], names[1], c.CommonSize)
 	default:
-		c.Relation, c.LostFacts = RelationRestore, listLostFacts(logs[0], newer, c.CommonSize)
+		c.Relation, c.LostFacts = RelationRestore, listLostFacts(logs[0], logs[1], c.CommonSize)
 		c.Message = fmt.Sprintf("%s continues after %d entries with a restore of group 0 (%s), which abandoned the last %d entries of %s and lost %d of their facts",
 			names[1], c.CommonSize, describeRestore(newerRestoreID), lostEntryCount, names[0], len(c.LostFacts))
 	}
@@ -81,7 +81,8 @@ func (c *factComparison) addLostFact(format string, arguments ...any) {
 }
 
 // listLostFacts omits prunes and placements, which a restore need not repeat, and which allow no acceptance.
-func listLostFacts(abandoned *History, continued *registry.State, commonSize uint64) []string {
+func listLostFacts(abandoned, continuedLog *History, commonSize uint64) []string {
+	continued := continuedLog.State
 	c := factComparison{abandoned: abandoned.State, continued: continued, lostFacts: []string{}}
 	isCompared := map[*registry.Epoch]bool{}
 	for _, name := range c.abandoned.Epochs.ListCommittees() {
@@ -91,6 +92,7 @@ func listLostFacts(abandoned *History, continued *registry.State, commonSize uin
 				isCompared[c.abandoned.FindEpoch(name, registered.epoch)] = true
 			}
 		}
+		c.compareEnd(name, continuedLog.committees[name], commonSize)
 	}
 	for id, placement := range continued.Epochs.GetPlacements(0) {
 		if lost := c.abandoned.FindEpoch(placement.Committee, placement.Epoch); lost != nil && !isCompared[lost] {
@@ -142,6 +144,20 @@ func (c *factComparison) compareEpoch(name string, number uint64) {
 		c.addLostFact("committee %q epoch %d has other members or another threshold", name, number)
 	case !kept.IsSealed(registry.AllRounds):
 		c.addLostFact("committee %q epoch %d is registered again, and not sealed", name, number)
+	}
+}
+
+// compareEnd finds a committee that c.abandoned ends after commonSize, and whose highest epoch only a restore has sealed in c.continued.
+func (c *factComparison) compareEnd(name string, continuedCommittee *committeeHistory, commonSize uint64) {
+	number := slices.Max(c.abandoned.Epochs.ListEpochNumbers(name))
+	lost, kept := c.abandoned.FindEpoch(name, number), c.continued.FindEpoch(name, number)
+	isEnded := c.abandoned.HasEndRecord(lost) || lost.IsSealed(registry.AllRounds) && !lost.IsRestored() && lost.Version > commonSize
+	if !isEnded || kept == nil || !kept.IsRestored() || c.continued.HasEndRecord(kept) {
+		return
+	}
+	// The abandoned log may have continued the committee after its export.
+	if !slices.ContainsFunc(continuedCommittee.registrations, func(r registration) bool { return r.isReplayed && r.epoch > number }) {
+		c.addLostFact("the end of committee %q at epoch %d is missing", name, number)
 	}
 }
 

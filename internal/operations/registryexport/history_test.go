@@ -141,6 +141,27 @@ func TestRestoreMustKeepTheSealsOfOtherGroups(t *testing.T) {
 	}
 }
 
+func TestRestoreMustKeepTheEndOfACommittee(t *testing.T) {
+	replayedSuccessor := newEpoch(2, 1, "a")
+	replayedSuccessor.Committees[0].Restored = true
+	for name, c := range map[string]struct {
+		updates  []*registry.Update
+		expected []string
+	}{
+		"revived committee":  {[]*registry.Update{newEpoch(2, 1, "a")}, []string{`the end of committee "eur" at epoch 1 is missing`}},
+		"end record":         {registry.BuildEndRecords(newSeal(1).Seals), []string{}},
+		"replayed successor": {[]*registry.Update{replayedSuccessor}, []string{}},
+	} {
+		abandoned, continued := newLog(t), newLog(t)
+		abandoned.Apply(newSeal(1))
+		continued.Apply(newRestore(9))
+		continued.Apply(c.updates...)
+		comparison, err := registryexport.Compare([2]*registryexport.History{replayLog(t, abandoned), replayLog(t, continued)}, [2]string{})
+		require.NoError(t, err)
+		require.Equal(t, name, comparison.LostFacts, c.expected)
+	}
+}
+
 func TestInheritedRevocationsAreListedAtTheirEntry(t *testing.T) {
 	log := newLog(t)
 	log.Apply(newParent("b", "a"), &registry.Update{RevokedSigners: []string{"a"}}, newParent("c", "b"), &registry.Update{RevokedSigners: []string{"d"}})
