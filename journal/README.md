@@ -656,6 +656,7 @@ Bugs:
 
 - [A commit's checks preceded its write, and one of its errors was dropped](bugs/commit-checks-preceded-the-write.md)
 - [A copied journal passed for the original](bugs/copied-journal-passed-for-the-original.md)
+- [An interrupted write made a journal pass for a copy](bugs/interrupted-write-passed-for-a-copy.md)
 - [Damage at the end of a journal passed for a torn write](bugs/journal-damage-passed-for-a-torn-write.md)
 - [`status` hid full anchor volumes](bugs/status-hides-full-anchor-volume.md)
 - [Nodes acknowledged writes to deleted files](bugs/commits-to-deleted-files.md)

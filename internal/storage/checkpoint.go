@@ -62,7 +62,7 @@ func (c *checkpointer) writeCheckpoint(next *checkpoint) error {
 	s.mutex.Unlock()
 	s.progress.Broadcast()
 	c.requestFlushIfDue(end, next.sequence)
-	return c.journal.rename(drawNameID(time.Now()))
+	return c.journal.renameNow()
 }
 
 func (c *checkpointer) requestFlushIfDue(end Position, sequence uint64) {

@@ -52,7 +52,7 @@
 //
 // The rest of the file is a sequence of units, each of which is a block of its own:
 //
-//	payload (500) | label (8) | checksum (4)
+//	payload (496) | label (8) | write time in seconds (4) | checksum (4)
 //
 // The next two sectors are the size record: every label in them is the size of the file. An extension is
 // synced, as units with label 0, before that record or a frame uses it. So a shorter file is a truncated one.
@@ -61,7 +61,7 @@
 // The offset in both checksums is that of the first copy, and the labels are the sequence number.
 //
 //	length | sequence | previous version | version | base version |
-//	segment salt | findings | birth time | file size | handle hash | name | write time | is sealed | records
+//	segment salt | findings | birth time | file size | handle type | handle hash | name | write time | is sealed | records
 //
 // A log version is the end of the log and a hash that is chained over all frames. The base is the version
 // in the manifest when the frame was written. Frames go wherever no frame after the base is, so Open

@@ -160,6 +160,12 @@ func (f *pooledFile) Prefetch(offset, size int64) {
 	}
 }
 
+func (f *pooledFile) WaitUntilThawed() {
+	if descriptor, err := f.openDescriptor(false); err == nil {
+		(*descriptor).WaitUntilThawed()
+	}
+}
+
 func (f *pooledFile) WriteAt(data []byte, offset int64) (int, error) {
 	descriptor, err := f.openDescriptor(true)
 	if err != nil {

@@ -60,6 +60,8 @@ type File interface {
 	GetSize() (int64, error)
 	GetTimes() (FileTimes, error)
 	GetIdentity() (FileIdentity, error)
+	// WaitUntilThawed blocks while the file system is frozen, and changes nothing.
+	WaitUntilThawed()
 	// GetID does no I/O.
 	GetID() committhread.FileID
 	// IsLinkedAt reports whether path refers to this file.
@@ -206,6 +208,13 @@ func (f osFile) ReadCachedAt(buffer []byte, offset int64) (isFilled bool) {
 	}) == nil && isFilled
 }
 
+// WaitUntilThawed writes no byte. The next real write reports any error.
+func (f osFile) WaitUntilThawed() {
+	if connection, err := f.SyscallConn(); err == nil {
+		_ = connection.Control(func(fd uintptr) { _, _ = unix.Pwrite(int(fd), nil, 0) })
+	}
+}
+
 func (f osFile) Prefetch(offset, size int64) {
 	if connection, err := f.SyscallConn(); err == nil {
 		_ = connection.Control(func(fd uintptr) { _ = unix.Fadvise(int(fd), offset, size, unix.FADV_WILLNEED) })
@@ -260,7 +269,7 @@ func (f osFile) GetIdentity() (identity FileIdentity, err error) {
 		if handle, _, err := unix.NameToHandleAt(int(fd), "", unix.AT_EMPTY_PATH); err == nil {
 			hash := fnv.New64a()
 			hash.Write(handle.Bytes())
-			identity.HandleHash = hash.Sum64()
+			identity.HandleHash, identity.HandleType = hash.Sum64(), uint64(handle.Type())
 		}
 	})
 	return identity, err

@@ -134,7 +134,7 @@ func FuzzJournal(f *testing.F) {
 		if isSealed {
 			payload = sealBlock(payload, 0, header.salt, uint64(firstFrameOffset+frameSize))
 			spreadPayload(units, payload)
-			header.sealUnits(units, firstFrameOffset+frameSize, 2)
+			header.sealUnits(units, firstFrameOffset+frameSize, 2, 0)
 		}
 		_, _ = decodeJournal(setLength(payload, sectorSize)) // As a header, it must cause no panic.
 		content := slices.Concat(header.encodePrefix(int64(recordedSize)), encodeAt(0, frame{sequence: 1, previous: versions[0], version: versions[1]}),

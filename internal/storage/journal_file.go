@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"time"
 )
 
 const temporaryJournalName = "journal.tmp"
@@ -85,6 +86,13 @@ func (j *journalFile) repairPrefix(found *foundJournal) error {
 		}
 	}
 	return nil
+}
+
+// renameNow is rename with the present time. A rename or a write that waits for a frozen file system takes effect
+// even after a kill, long after the time that it records. So each first waits in a call that has no effect.
+func (j *journalFile) renameNow() error {
+	j.file.WaitUntilThawed()
+	return j.rename(drawNameID(time.Now()))
 }
 
 // rename durably gives the file an unused name, so that no older copy of the directory can overwrite it.

@@ -20,7 +20,7 @@ const (
 	// sizeRecordOffset follows the copies of the header, and firstFrameOffset those of the size record.
 	sizeRecordOffset = copyCount * sectorSize
 	firstFrameOffset = sizeRecordOffset + copyCount*sectorSize
-	frameHeaderSize  = 16 * 8
+	frameHeaderSize  = 17 * 8
 	// maxJournalFileSize bounds the memory for reading a journal. A larger one counts as truncated.
 	maxJournalFileSize = 1 << 30
 	// MaxOwnerSize is the length limit of Options.Owner.
@@ -135,13 +135,13 @@ func (h journalHeader) encodeFrame(buffer []byte, source *frame, batch []extent)
 	block := appendFields(second[:0], uint64(recordSize), source.sequence,
 		uint64(source.previous.end), source.previous.hash, uint64(source.version.end), source.version.hash, uint64(source.base.end), source.base.hash,
 		source.segmentSalt, uint64(source.findings), source.stamp.identity.BirthTime, uint64(source.fileSize),
-		source.stamp.identity.HandleHash, uint64(source.stamp.nameID), uint64(source.stamp.writeTime), encodeFlag(source.stamp.isSealed))
+		source.stamp.identity.HandleType, source.stamp.identity.HandleHash, uint64(source.stamp.nameID), uint64(source.stamp.writeTime), encodeFlag(source.stamp.isSealed))
 	for _, records := range batch {
 		block = append(block, records.data...)
 	}
 	spreadPayload(first, sealBlock(block, 0, h.salt, uint64(source.location.start)))
 	copy(second, first)
-	return h.sealUnits(buffer, source.location.start, source.sequence)
+	return h.sealUnits(buffer, source.location.start, source.sequence, source.stamp.writeTime)
 }
 
 // decodeFrame returns the frame of which a valid copy starts at offset in the file. payload is that of all sectors.
@@ -174,6 +174,7 @@ func (h journalHeader) decodeFrame(layout frameLayout, payload []byte, offset in
 		location:    fileRange{start, start + copyCount*copySize},
 	}
 	if stamp := &decoded.stamp; layout == currentFrameLayout {
+		stamp.identity.HandleType = decoder.readField("handle type", 0, math.MaxUint64)
 		stamp.identity.HandleHash = decoder.readField("handle hash", 0, math.MaxUint64)
 		stamp.nameID = journalNameID(decoder.readField("name", 0, math.MaxUint64))
 		stamp.writeTime = int64(decoder.readField("write time", 0, math.MaxUint64))
@@ -190,6 +191,8 @@ type journalContent struct {
 	size int64
 	// mayLackFrames means that damage or a truncation may have removed a frame after newest that was completely written.
 	mayLackFrames bool
+	// tornWriteTime is that of an incomplete frame after newest, or 0.
+	tornWriteTime int64
 	// invalidPrefixOffsets has the sectors that differ from encodePrefix.
 	invalidPrefixOffsets []int64
 	// frames has every frame with a valid copy, by its version. newest is nil if there is none.
@@ -213,7 +216,10 @@ func decodeJournal(content []byte) (*journalContent, error) {
 	payload, sectors := header.decodeUnits(content)
 	journal.findFrames(currentFrameLayout, payload)
 	journal.size = journal.findSize(sectors)
-	journal.mayLackFrames = journal.size == 0 || mayHideLaterFrame(sectors[firstFrameOffset/sectorSize:journal.size/sectorSize], journal.newest.sequence)
+	if journal.mayLackFrames = journal.size == 0; !journal.mayLackFrames {
+		sectors = sectors[firstFrameOffset/sectorSize : journal.size/sectorSize]
+		journal.mayLackFrames, journal.tornWriteTime = mayHideLaterFrame(sectors, journal.newest.sequence), findTornWriteTime(sectors, journal.newest.sequence)
+	}
 	expected := header.encodePrefix(journal.size)
 	for offset := int64(0); offset < min(firstFrameOffset, journal.size); offset += sectorSize {
 		if !bytes.HasPrefix(content[offset:], expected[offset:][:sectorSize]) {

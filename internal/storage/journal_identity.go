@@ -11,10 +11,15 @@ type FileIdentity struct {
 	BirthTime uint64
 	// HandleHash is that of the file handle, which has the inode's number and generation. The number alone is reused at once.
 	HandleHash uint64
+	// HandleType names the handle's encoding, which a mount option can change.
+	HandleType uint64
 }
 
 // isSameFile reports whether both have some attribute, and differ in none that both have.
 func (i FileIdentity) isSameFile(other FileIdentity) (isSame bool) {
+	if i.HandleType != other.HandleType {
+		i.HandleHash = 0
+	}
 	for _, pair := range [...][2]uint64{{i.BirthTime, other.BirthTime}, {i.HandleHash, other.HandleHash}} {
 		if pair[0] != 0 && pair[1] != 0 {
 			if isSame = pair[0] == pair[1]; !isSame {
@@ -67,6 +72,7 @@ func (s fileStamp) explainsChangeTime(nameID journalNameID, times FileTimes, max
 // isOriginal reports whether the file is the one that the store has written, and no copy.
 func (j *foundJournal) isOriginal(maxDelay time.Duration) bool {
 	stamp := j.newest.stamp
+	stamp.writeTime = max(stamp.writeTime, j.tornWriteTime)
 	return stamp.identity.isSameFile(j.identity) && (j.formatVersion == sectorJournalVersion || stamp.explainsChangeTime(j.nameID, j.times, maxDelay))
 }
 
@@ -84,5 +90,5 @@ func (w *logWriter) renewJournalName() error {
 	if err := w.verifyJournal(); err != nil {
 		return err
 	}
-	return journal.rename(drawNameID(time.Now()))
+	return journal.renameNow()
 }

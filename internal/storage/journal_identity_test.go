@@ -18,14 +18,16 @@ func TestJournalIsACopyIfAnAttributeDiffersOrNoneIsReadable(t *testing.T) {
 		recorded, actual FileIdentity
 		expected         Findings
 	}{
-		{FileIdentity{1, 2}, FileIdentity{1, 2}, 0},
-		{FileIdentity{1, 2}, FileIdentity{0, 2}, 0},
-		{FileIdentity{1, 0}, FileIdentity{1, 2}, 0},
-		{FileIdentity{0, 2}, FileIdentity{0, 2}, 0},
-		{FileIdentity{1, 2}, FileIdentity{1, 3}, JournalCopied},
-		{FileIdentity{1, 2}, FileIdentity{3, 2}, JournalCopied},
-		{FileIdentity{0, 2}, FileIdentity{0, 3}, JournalCopied},
-		{FileIdentity{1, 0}, FileIdentity{0, 2}, JournalCopied},
+		{FileIdentity{1, 2, 1}, FileIdentity{1, 2, 1}, 0},
+		{FileIdentity{1, 2, 1}, FileIdentity{0, 2, 1}, 0},
+		{FileIdentity{1, 0, 1}, FileIdentity{1, 2, 1}, 0},
+		{FileIdentity{0, 2, 1}, FileIdentity{0, 2, 1}, 0},
+		{FileIdentity{1, 2, 1}, FileIdentity{1, 3, 1}, JournalCopied},
+		{FileIdentity{1, 2, 1}, FileIdentity{3, 2, 1}, JournalCopied},
+		{FileIdentity{0, 2, 1}, FileIdentity{0, 3, 1}, JournalCopied},
+		{FileIdentity{1, 0, 1}, FileIdentity{0, 2, 1}, JournalCopied},
+		{FileIdentity{1, 2, 1}, FileIdentity{1, 3, 2}, 0},
+		{FileIdentity{0, 2, 1}, FileIdentity{0, 2, 2}, JournalCopied},
 		{FileIdentity{}, FileIdentity{}, JournalCopied},
 	} {
 		fileSystem := formatMemoryFS(t, 1)
@@ -190,4 +192,27 @@ func TestFailedWriteRenamesTheJournal(t *testing.T) {
 	store.Put(Key{}, 1, nil)
 	require.Equal(t, "the commit fails with EIO", errors.Is(errors.Join(store.commitAndWait(), store.Close()), syscall.EIO), true)
 	require.Equal(t, "the journal has a new name", fileSystem.listJournalNames()[0] != name, true)
+}
+
+// The write comes an hour after the last frame. The file has its times, and any one of its units.
+func TestTornWriteAfterAnIdlePeriodMakesNoCopy(t *testing.T) {
+	original := formatMemoryFS(t, 1)
+	store := openMemoryStore(t, original)
+	idle, journal, later := original.simulateCrash(1), store.writer.journal, time.Now().Add(time.Hour).UnixNano()
+	torn := journal.prepareFrame(journal.newest.base, journal.newest.version.end, nil)
+	torn.location, _ = journal.findSpace(computeFrameSize(sectorSize))
+	torn.stamp.writeTime = later
+	units := journal.encodeFrame(nil, &torn, []extent{{data: make([]byte, sectorSize)}})
+	store.closeStore()
+	for offset := 0; offset < len(units); offset += unitSize {
+		crashed := idle.simulateCrash(1)
+		node := crashed.names[crashed.listJournalNames()[0]]
+		copy(node.disk[int(torn.location.start)+offset:], units[offset:][:unitSize])
+		copy(node.cache, node.disk)
+		node.times = FileTimes{later, later}
+		overwritten := crashed.simulateCrash(1)
+		verifyCrashImage(t, crashImage{"the end of the write", crashed, history{}}, OriginFormatted)
+		overwritten.names[overwritten.listJournalNames()[0]].times = FileTimes{later + int64(time.Hour), later + int64(time.Hour)}
+		verifyImageWithFindings(t, crashImage{"the end of the write", overwritten, history{}}, OriginFormatted, JournalCopied)
+	}
 }

@@ -63,6 +63,7 @@ func (r *recovery) startJournal(owner []byte, stored logVersion) (w *journalWrit
 		return nil, err
 	}
 	w.newest.findings, w.newest.segmentSalt = set.findings, segmentSalt
+	w.file.WaitUntilThawed()
 	nameID := drawNameID(time.Now())
 	if set.findings&JournalCopied != 0 {
 		nameID = drawPastNameID() // Until a frame has the finding, the change time must keep showing it.
@@ -170,6 +171,7 @@ func (w *journalWriter) endCheckpoint()   { w.covered = nil }
 
 // writeFrame makes next and the records of batch durable at location, with one write and one sync, unless it extends the file.
 func (w *journalWriter) writeFrame(next frame, location fileRange, batch []extent) error {
+	w.file.WaitUntilThawed() // See renameNow.
 	target := w.direct
 	if location.end > w.size {
 		if err := w.extendFile(location.end + w.limits.journalStepSize); err != nil {

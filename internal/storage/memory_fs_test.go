@@ -401,6 +401,7 @@ func (f *memoryFile) ReadCachedAt(buffer []byte, offset int64) bool {
 }
 
 func (*memoryFile) Prefetch(int64, int64) {}
+func (*memoryFile) WaitUntilThawed()      {}
 
 func (f *memoryFile) GetSize() (size int64, err error) {
 	err = f.runLocked(func() error {

@@ -13,7 +13,7 @@ a new file on a file system without birth times, and an overwrite in place. The 
 | `FS_IOC_GETVERSION` | It has the generation, but not on NFS or tmpfs. |
 | **The handle from `name_to_handle_at`, beside the birth time** | It has the number and the generation, and NFS depends on its stability. |
 
-The journal is a copy if an attribute that both sides have differs, or if there is none.
+The journal is a copy if an attribute that both sides have differs, or if there is none. Handles of different types are not compared.
 
 ## An overwrite in place
 
@@ -26,7 +26,7 @@ A backup can precede any commit, so something that `cp` cannot put back must cha
 | A rename before the first commit after an idle period | It fixes the script, whose backup is of idle nodes, and not the bug. |
 | Blocks that are allocated beyond the end, which `O_TRUNC` frees | Not on every file system, and `dd conv=notrunc` keeps them. |
 | The change time equals the modification time | The store's own rename breaks that, and a plain `cp` does not. |
-| **The change time follows a time that the store has recorded** | Each frame has the time of its write, and the name that of its rename. A commit makes no further system call. |
+| **The change time follows a time that the store has recorded** | Each frame has the time of its write, and the name that of its rename. |
 
 If the newest frame has the file's name, the last change was a write, so `cp -a` is noticed however soon it follows. Otherwise the tolerance is 2 s.
 
@@ -40,9 +40,9 @@ If the newest frame has the file's name, the last change was a write, so `cp -a`
 
 - A `chown`, `chmod`, relabeling, hard link or `mv` of the journal of a crashed node looks like an overwrite. That is why the change time was rejected before.
   A cleanly stopped journal is exempt, because the next start renames it before any commit. A running node verifies and renames its journal within 2 s of such a change.
-- So does a last write or rename that reaches the file system over 2 s late, as under `fsfreeze`, if the node is killed before it can rename the file. So does every crash on a file server whose clock is over 2 s ahead.
+- So does a power loss in the first write after 2 idle seconds, if the inode's times have reached the device but none of the frame has. So does every crash on a file server whose clock is over 2 s ahead.
 - A volume with neither attribute makes every start a copy.
-- A frame has 32 more bytes.
+- A frame has 40 more bytes, and a unit 4. Each commit makes one more system call.
 
 ## What remains
 

@@ -29,7 +29,7 @@ That pattern makes the disk stale, and nothing else does. One bad sector is harm
 ## Costs
 
 - A device that destroys two adjacent sectors in a power loss now makes its disk stale. It loses no record. Damage that the old format hid before the upgrade stays hidden.
-- A sector holds 4,000 bytes instead of 4,096.
+- A sector holds 3,968 bytes instead of 4,096.
 - A commit that extends the journal takes two syncs. The file never shrinks, so that happens about 128 times until it has 32 MiB, and afterwards only for a commit that does not fit.
 
 `BenchmarkEncodeFrame` and `BenchmarkCommit`, 2,000 iterations in three alternating runs, on four vCPUs of a machine with a load average of 135.
@@ -47,13 +47,16 @@ The commits' times are mostly waits for a CPU and for the shared disk. They incl
 | Test | Change |
 |---|---|
 | The in-memory disk | It tears an overwrite of a journal, and ends a failed one, only between units. Other files and extensions still get random bytes. |
-| `TestDestroyedSectorsLoseNoDurableRecord` | Destroyed sectors of a journal may make the disk stale. Every durable record must still be there. |
+| `TestDestroyedSectorsLoseNoDurableRecord` | Destroyed sectors of a journal may make the disk stale, and its origin salvaged. Every durable record must still be there. |
 | `TestUnreadableSectorsOfAFailedCommitAreATornWrite` | The failed write is an extension, which is where ext4 leaves unreadable blocks. |
 | `TestCommitOfAnySizeTakesOneSync` | One sync if the frame fits in the file, and exactly two otherwise. |
 | `TestCheckpointsAddNoSyncToTheJournal` | The volume has no room for an extension. |
+| `TestOneDamagedSectorOfTheJournalLosesNothing` | It damages the neighbor of a repaired sector only in the header and the size record. Elsewhere two bad sectors now make the disk stale. |
+| `rollbacks/loss7_truncated_journal_extension.py` | If its burst is too slow to extend the journals, it truncates their initial size instead of failing its set-up. `TestEveryTruncationOfAJournalIsNoticed` needs no speed. |
 | `TestDamagedJournal` | A last frame with two damaged copies was expected to pass for a torn one. |
 
 ## Wrong guesses
 
 - A test that removed the size record from the writer still noticed every truncation, because its only extension had a frame that began below the old end. The recorded journal now also grows by small frames.
+- Once [the change time](journal-identity.md) counted, the script that damages a journal held for that reason, even without this fix. A model that tested it found that. Both scripts now require a stale disk.
 - Two tests searched a journal for a whole signature. A unit's checksum interrupts one in eight, so they search for its halves.

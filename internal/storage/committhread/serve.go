@@ -78,6 +78,8 @@ func (t *Thread) serveRequests() {
 //go:nosplit
 //go:norace
 func (t *Thread) runRequest(request *Request) Outcome {
+	// An empty write waits for a frozen file system. A process that is killed meanwhile then leaves the file's times unchanged.
+	_, _, _ = syscall.RawSyscall6(unix.SYS_PWRITE64, uintptr(t.descriptor), 0, 0, 0, 0, 0)
 	var status unix.Stat_t
 	_, _, errno := syscall.RawSyscall6(unix.SYS_FSTAT, uintptr(t.descriptor), uintptr(unsafe.Pointer(&status)), 0, 0, 0, 0)
 	if errno != 0 || getModificationTime(&status) != request.ModificationTime {
