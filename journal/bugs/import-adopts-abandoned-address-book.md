@@ -8,7 +8,7 @@ The retirement needed `topology activate`, which the first fix for late imports 
 **Cause.** Logs were compared by restore ID, but address books only by version. The backup kept the abandoned book as its current one for as long as its version was the higher.
 
 **Fix.** A book is abandoned once group 0 is ready without it. The backup then moves it to `address-book-HASH.bin`. If the backup has not seen that, the import applies the same test, and also takes a later restore in the journal as proof.
-It adopts nothing of such a book, and names the revoked keys that are valid again. A book of a later authority key is never abandoned. The advice to run `topology activate` is deleted.
+It adopts nothing of such a book, and names the revoked keys that are valid again, except those of a retirement, which no replacement could supersede (`restore/backup_alarm_never_clears.py`). A book of a later authority key is never abandoned. The advice to run `topology activate` is deleted.
 
 **Cost.** After a false `resume`, the import does not bring an erased topology change back. The operator repeats it.
 

@@ -6,9 +6,14 @@
 
 **Cause.** If the journal lacked the prune, or an earlier release had confirmed it, the restore only sealed the epoch. It kept a stripe on nodes that were gone.
 
-**Fix.** A retirement proves that all of the group's epochs were pruned. The restore, and every later registry change, prunes each restored epoch of a retired group again.
-A committee's highest epoch waits until its successor is registered, because a prune of it would end the committee. Its keys on that group hold until then.
+**Fix.** The restore, and every later registry change, prunes a retired group's restored epoch again if the journal shows that a log has held its prune.
+A committee's highest epoch waits until its successor is registered, because a prune of it would end the committee.
 
-**Cost.** None.
+**A bug in the first fix.** It took the retirement alone as proof of the prune. A tester then brought back an abandoned retirement, and the fix deleted the records of an epoch that was never pruned (`restore/automatic_prune_deletes_live_epoch.py`).
 
-**Tests.** Both scripts, and `TestRestoreSealsARetiredGroupsEpochWhosePruneIsUnknown`.
+**Still open.** If the journal lacks the prune, as in the first script, the keys hold and retention fails until the operator applies a `prune` line. Each registry change names those epochs.
+That history looks like the one with the abandoned retirement, and a hold of a sealed key is the lesser harm. A complete fix would let other groups refuse such keys, and let retention skip retired groups.
+
+**Cost.** While such an epoch exists, each registry change reads the whole journal.
+
+**Tests.** The other two scripts, and `TestRestoreSealsARetiredGroupsEpochWhosePruneIsUnknown`.

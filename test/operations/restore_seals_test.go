@@ -84,8 +84,14 @@ func TestRestoreSealsARetiredGroupsEpochWhosePruneIsUnknown(t *testing.T) {
 	rollBack()
 	waitForRecoveryState(t, mesh, "qcmesh restore", owners...)
 	mesh.RunCommand(exitSuccess, "restore", "--all", confirmRegistryOwners).RequireText("seal 2 epochs")
-	mesh.RunCommand(exitSuccess, "registry", "apply", getSuccessorPath(mesh))
-	meshtest.RequireEqual(t, "unpruned epochs of the retired group", fetchRegistry(t, mesh).Groups.GetUsage(1).UnprunedEpochCount, 0)
+
+	// Nothing shows that the epoch was ever pruned, so only the operator deletes its records.
+	mesh.RunCommand(exitSuccess, "registry", "apply", getSuccessorPath(mesh)).RequireText("have keys on a retired group")
+	meshtest.RequireEqual(t, "unpruned epochs of the retired group", fetchRegistry(t, mesh).Groups.GetUsage(1).UnprunedEpochCount, 1)
+	pruneEpoch(mesh, committee)
+	committee.Epoch--
+	pruneEpoch(mesh, committee)
+	meshtest.RequireEqual(t, "unpruned epochs after the prune lines", fetchRegistry(t, mesh).Groups.GetUsage(1).UnprunedEpochCount, 0)
 }
 
 func TestEndOfACommitteeReachesACopyWithoutTheJournal(t *testing.T) {

@@ -83,7 +83,7 @@ func (a *Admin) SyncWithJournal(ctx context.Context, state *registry.State) ([]S
 	if err != nil {
 		return nil, err
 	}
-	if err := a.pruneRetiredEpochs(ctx, state); err != nil {
+	if err := a.pruneRetiredEpochs(ctx, index, state); err != nil {
 		return nil, err
 	}
 	return skipped, a.logLostUpdates(ctx, index, state, skipped)
