@@ -50,8 +50,9 @@ func TestThreeOwnersDecideAndTwoHold(t *testing.T) {
 	_, err = mesh.getService(9).ListEvidence(t.Context(), &qcmeshv1.ListEvidenceRequest{})
 	requireCode(t, err, connect.CodeUnavailable, "")
 
-	// node-1 was paused during every write, so only majority reads are complete.
+	// node-1 was paused during every write, so only majority reads are complete. With two peers left, it needs a statement.
 	mesh.GetProcess(1).Signal(syscall.SIGCONT)
+	mesh.Resume()
 	meshtest.RequireEqual(t, "proof count", len(mesh.listEvidence(1, "").Evidence), 3)
 	meshtest.RequireEqual(t, "possiblyAcceptedDigests", mesh.getRecord(1, accepted.Key).PossiblyAcceptedDigests, [][]byte{accepted.HeadDigest[:]})
 	mesh.requireDecision(3, accepted, certificate.ReasonQuorumMet, 7)

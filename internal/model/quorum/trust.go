@@ -59,3 +59,8 @@ func (s ReadSet) IsSufficient(layout topology.Layout) bool {
 		!layout.IsGrowing && s.TrustedCount >= layout.BlockingCount() && s.OriginalCount > majority ||
 		layout.Replicas == 2 && s.ActiveCount == 1
 }
+
+// ToleratesSilentOwner reports whether any two majorities share a second owner.
+func ToleratesSilentOwner(layout topology.Layout) bool {
+	return layout.Replicas%2 == 0 && !layout.IsGrowing
+}

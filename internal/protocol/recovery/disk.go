@@ -69,6 +69,8 @@ type Disk struct {
 	disruptionMarker uint64
 	// isVouched means that the process's MemoryAnchor vouches for the disk.
 	isVouched bool
+	// wasDisrupted means that the process was paused before it reopened the store.
+	wasDisrupted bool
 	// WasActive means that no recovery has begun on the disk since it was last active.
 	WasActive bool
 	// EarlierBoots and EarlierCursors are those that an earlier release has kept in its state, if this start converts that.
@@ -100,6 +102,7 @@ func JudgeDisk(h *host.Host, memory MemoryAnchor) *Disk {
 		s.NeedsStatement = true
 	}
 	disk.isVouched = anchor.State == host.AnchorMatched && disk.disruptionMarker == memory.disruptionMarker && memory.matchesDisk(s, getOpenedEnd(h))
+	disk.wasDisrupted = memory.wasDisrupted || memory.incarnations != nil && disk.disruptionMarker != memory.disruptionMarker
 	// Only a recovering disk gets this write, and its state already has the end of the last active incarnation.
 	h.Load(earlyProgressKey, &disk.earlyProgress)
 	disk.earlyProgress.recordStop(h, s.Progress.Incarnation, getOpenedEnd(h))

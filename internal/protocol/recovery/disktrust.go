@@ -41,6 +41,12 @@ func (d *ownDisk) JudgeAnchor() quorum.Trust {
 	return quorum.Trusted
 }
 
+// MayBeSilent reports whether this node must not count its own trusted disk. A pause may be a revert of the whole machine, with
+// its declared journal, and the group has no owner to spare for that. Its peers count it, so that all can pause at once.
+func (d *ownDisk) MayBeSilent() bool {
+	return d.wasDisrupted && !d.isVouched && !quorum.ToleratesSilentOwner(d.host.Layout) && d.host.Layout.Replicas > 2 && d.GetTrust() == quorum.Trusted
+}
+
 // HasAcceptedValue describes this node's Paxos register.
 func (d *ownDisk) HasAcceptedValue() bool {
 	register := d.log.Acceptor.GetState()
@@ -67,7 +73,7 @@ func (d *ownDisk) markVouched() { d.isVouched = true }
 func (d *ownDisk) checkDisruption() (isDisrupted bool) {
 	marker := d.host.Machine.GetDisruptionMarker()
 	if isDisrupted = marker != d.disruptionMarker; isDisrupted {
-		d.disruptionMarker = marker
+		d.disruptionMarker, d.wasDisrupted = marker, true
 		d.isVouched = false
 	}
 	return isDisrupted

@@ -56,6 +56,9 @@ func (r *Recovery) buildStatus() (status Status, describe func(*Recovery) string
 		Trust: r.disk.GetTrust(), IsUpgrading: r.disk.state.IsUpgrading, IsVotingEarly: r.IsVotingEarly() && r.log.GetSplitView() == nil,
 		Incarnation: r.incarnation.number, Boot: r.records.GetBoot(), KnownStale: r.disk.IsStale(), RestoreID: r.disk.state.RestoreID,
 	}
+	if r.disk.MayBeSilent() {
+		status.Trust = quorum.Unvouched
+	}
 	switch {
 	case r.log.GetSplitView() != nil:
 		describe = func(r *Recovery) string { return "an operator, because of a " + r.log.GetSplitView().Error() }

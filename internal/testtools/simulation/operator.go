@@ -84,8 +84,13 @@ func (m *mesh) countVoters(group topology.GroupID) int {
 
 // deservesStatement reports whether no declaration covers p's anchor, its machine was not rolled back, and its node has no other.
 func (p *process) deservesStatement() bool {
-	isVouched := p.anchor.IsDeclared && !p.disk.machine.needsStatement
+	isVouched := p.anchor.IsDeclared && !p.disk.machine.needsStatement && (p.disk.machine.disruptionMarker == 0 || !discountsPausedOwner(p.verifier.Layout))
 	return !isVouched && p.disk.machine.incarnation == p.node.incarnation && len(p.node.disks) == 1
+}
+
+// discountsPausedOwner reports whether a paused owner needs a majority of other owners, or a statement.
+func discountsPausedOwner(layout topology.Layout) bool {
+	return layout.Replicas > 1 && layout.Replicas%2 == 1 || layout.IsGrowing
 }
 
 // resumeGroup signs a statement for the unvouched processes of group that isNamed selects.

@@ -70,18 +70,21 @@ func (p *process) stepClock() {
 }
 
 // runOutage stops a site of a settled mesh, and disturbs the rest. With declared anchors, group must then decide
-// unattended. With undeclared ones it must hold and ask for `qcmesh resume`, and decide after that.
+// unattended, unless a paused owner of five has only two peers left. Otherwise it must hold and ask for `qcmesh resume`, and decide after that.
 func (m *mesh) runOutage(group topology.GroupID, site int, disturb func(*mesh, []*node, *node)) {
 	accepted := m.acceptInNewEpoch(group)
 	running := m.stopSite(site)
 	owners := slices.DeleteFunc(slices.Clone(running), func(n *node) bool { return n.group != group })
 	m.isOperatorAbsent = true
-	disturb(m, running, drawElement(m.random, owners...))
+	target := drawElement(m.random, owners...)
+	marker := target.getMachine().disruptionMarker
+	disturb(m, running, target)
+	needsStatement := !m.hasDeclaredAnchors || discountsPausedOwner(m.layout) && len(owners) == m.layout.Majority() && target.getMachine().disruptionMarker != marker
 	next := m.moveToUnusedRound(accepted)
-	if !m.hasDeclaredAnchors && len(owners) == m.layout.Majority() && m.layout.Replicas > 2 { // In a group of two, an active peer suffices.
+	if needsStatement && len(owners) == m.layout.Majority() && m.layout.Replicas > 2 { // In a group of two, an active peer suffices.
 		m.requireRequestForResume(owners, next)
 	}
-	m.isOperatorAbsent = m.hasDeclaredAnchors
+	m.isOperatorAbsent = !needsStatement
 	m.requireAcceptanceWithin(maxOutageDuration, owners, next)
 	m.isOperatorAbsent = false
 	m.stopFaults()

@@ -21,7 +21,7 @@ def scenario(work_directory):
     is_isolated = mesh.is_blocked
     # The bug needs a vote of the reverted node, which gives none if the lost period took over 2 s.
     for attempt in range(1, 9):
-        snapshot = save_process(mesh, 2)
+        snapshot = save_process(mesh, 2, includes_anchor=not mesh.is_declared)
         accept_rounds(range(2000 * attempt, 2000 * attempt + 10), 0.8)  # After 2 s, the clocks would keep the reverted node from voting.
         mesh.create_snapshot([3, 4], "backup")
 

@@ -13,7 +13,7 @@ def run_test(work_directory):
     mesh.isolate_nodes([3, 4])
     time.sleep(2)
     process_id, start_time = mesh.processes[2].pid, time.monotonic()
-    snapshot = save_process(mesh, 2)
+    snapshot = save_process(mesh, 2, includes_anchor=not mesh.is_declared)
     accept_first_digest(mesh, signers)
     thread_ids = stop_threads(process_id)
     mesh.isolate_nodes([0, 1])

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 # Three groups, of five and then of six, span three sites and have declared anchors. One site is down. One node of another site restarts,
 # two hosts pause for 3 s, and all nodes lose power. Expected: with no operator, every group decides within 5 s of each fault.
+# The exception is the pause in a group of five that has lost two owners: it holds, asks for `resume`, and decides within 5 s of that.
 from harness import *
 
 GROUP_COUNT, MAX_HOLD_SECONDS = 3, 5
@@ -41,19 +42,33 @@ def check_group_size(work_directory, replica_count):
         mesh.stop_nodes(survivors)
         mesh.start_nodes(survivors)
 
+    def list_running_owners(group):
+        return [node for node in survivors if node // replica_count == group]
+
+    def check_decisions(name, groups):
+        start_time = time.monotonic()
+        for group in groups:
+            response = mesh.decide_certificate(max(list_running_owners(group)), sign_certificate("eur", 1, rounds[name][group], "release", signers), MAX_HOLD_SECONDS)
+            hold_seconds = time.monotonic() - start_time
+            if response.get("verdict") != ACCEPT or hold_seconds > MAX_HOLD_SECONDS:
+                return f"{hold_seconds:.1f} s after {name}, group {group} of {replica_count} gives {describe_response(response)}; {mesh.describe_nodes(survivors)}"
+            print(f"group {group} of {replica_count} decides {hold_seconds:.1f} s after {name}")
+
     faults = {"a restart": restart_node, "a pause": pause_site, "a power loss": cut_power}
     rounds = {name: [mesh.find_round("eur", 1, group, 1 + 1000 * index) for group in range(GROUP_COUNT)] for index, name in enumerate(faults)}
     mesh.stop_nodes(mesh.list_site_nodes(1))
     for name, inject_fault in faults.items():
         inject_fault()
-        start_time = time.monotonic()
-        for group, round_number in enumerate(rounds[name]):
-            owner = max(node for node in survivors if node // replica_count == group)
-            response = mesh.decide_certificate(owner, sign_certificate("eur", 1, round_number, "release", signers), MAX_HOLD_SECONDS)
-            hold_seconds = time.monotonic() - start_time
-            if response.get("verdict") != ACCEPT or hold_seconds > MAX_HOLD_SECONDS:
-                return f"{hold_seconds:.1f} s after {name}, group {group} of {replica_count} gives {describe_response(response)}; {mesh.describe_nodes(survivors)}"
-        print(f"groups of {replica_count} decide {hold_seconds:.1f} s after {name}")
+        held_groups = [group for group in range(GROUP_COUNT) if inject_fault is pause_site and len(list_running_owners(group)) == 3]
+        if violation := check_decisions(name, [group for group in range(GROUP_COUNT) if group not in held_groups]):
+            return violation
+        for group in held_groups:
+            owners = list_running_owners(group)
+            if not wait_until(lambda: all(mesh.get_status(node).get("needsResume") for node in owners if node in second_site), 30):
+                return f"after {name}, group {group} of {replica_count} does not ask for `resume`; {mesh.describe_nodes(owners)}"
+            mesh.resume_groups("--group", group)
+            if violation := check_decisions(name, [group]):
+                return violation
     mesh.close_mesh()
 
 

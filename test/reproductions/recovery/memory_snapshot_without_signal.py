@@ -16,7 +16,7 @@ def run_test(work_directory):
     mesh.isolate_nodes([4, 5])
     time.sleep(2)
     process_id = mesh.processes[2].pid
-    snapshot = save_process(mesh, 2)
+    snapshot = save_process(mesh, 2, includes_anchor=not mesh.is_declared)
     accept_first_digest(mesh, signers)
     time.sleep(3 if IS_CONTROL else 0)
     thread_ids = stop_threads(process_id)

@@ -88,7 +88,7 @@ func (s *Set) countOwners(owners quorum.Slots, unvouchedTrust quorum.Trust) (set
 		case trust == quorum.Unvouched && unvouchedTrust != quorum.Trusted && s.hasAcceptedValue(slot):
 			// The recovery omits that value, although it may be chosen, so the owner must not count.
 			set.Add(quorum.Replaced)
-		case trust == quorum.Unvouched:
+		case trust == quorum.Unvouched, slot == s.host.Slot && s.disk.MayBeSilent():
 			set.Add(unvouchedTrust)
 		default:
 			set.Add(trust)

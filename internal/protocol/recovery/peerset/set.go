@@ -19,6 +19,8 @@ type Disk interface {
 	// GetTrust returns how the disk counts. JudgeAnchor disregards what a peer may yet repair or confirm.
 	GetTrust() quorum.Trust
 	JudgeAnchor() quorum.Trust
+	// MayBeSilent reports whether it counts only after a statement, although it is trusted.
+	MayBeSilent() bool
 	// IsNew reports whether no incarnation was ever active on it.
 	IsNew() bool
 	// IsStale reports whether it is known to lack writes that it may have acknowledged.
