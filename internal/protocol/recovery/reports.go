@@ -59,6 +59,9 @@ func (r *Recovery) sendObservations(to host.Peer, id wire.RequestID) {
 }
 
 func (r *Recovery) handleWitnessReply(from host.Peer, m *wire.WitnessReply) {
+	if r.host.Layout.Group(from.Node) == r.host.Group {
+		r.reports.AddInherited(m.Observations)
+	}
 	r.reports.AddObservations(m.Observations)
 	r.checkReports()
 	if !r.host.Active {

@@ -11,6 +11,7 @@ import (
 // handleReserve serves step 2 of the recovery of the peer at slot.
 func (r *Recovery) handleReserve(from host.Peer, slot int, m *wire.Reserve) {
 	r.disk.raiseReservation(slot, m.Incarnation)
+	r.reports.ShareObservations(getAddressedPeer(from))
 	r.host.SendWhenDurable(getAddressedPeer(from), &wire.ReserveReply{
 		ID: m.ID, OwnerState: r.incarnation.buildOwnerState(), State: r.disk.state.GroupState,
 		Log: r.disk.buildLogHead(r.host.Group), HasHistory: witness.HasLoggedHistory(r.host, r.host.Group),

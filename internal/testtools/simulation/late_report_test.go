@@ -253,3 +253,24 @@ func TestReportThatALaterIncarnationHasOvertakenMarksItsDiskAtOnce(t *testing.T)
 		}
 	})
 }
+
+// The group is down meanwhile, so it repeats no report.
+func TestReportsOutlastARollingRestartOfTheWitnesses(t *testing.T) {
+	runScenario(t, 3, 2, func(s *scenario) {
+		owners, x := s.getOwners(1), s.moveToGroup(certificateX, 1)
+		backups := collectImages(owners)
+		s.decideAll(x)
+		s.runFor(witnessDelay)
+		for _, n := range owners {
+			n.crash()
+		}
+		for _, n := range s.getOwners(0) {
+			n.restartProcess()
+			s.runFor(shortWait)
+			s.waitForRecovery(n)
+		}
+		revertMachines(owners, backups)
+		s.requireHold(owners, x)
+		s.restoreGroup(1)
+	})
+}

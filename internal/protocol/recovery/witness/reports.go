@@ -15,7 +15,7 @@ import (
 // Reports has the reports that this process knows. None is stored, so no backup or rehearsal brings any.
 type Reports struct {
 	host *host.Host
-	// received has the highest report that each node has sent to this process. Only these are given in answers.
+	// received has the highest report that each node has sent to this process, or to a peer that has passed it on. Only these are given in answers.
 	received map[topology.NodeID]wire.Progress
 	// known has, by slot and ascending, the highest report of each recent incarnation in this group, from any witness.
 	known [topology.MaxReplicas][]wire.Progress
@@ -37,6 +37,24 @@ func (r *Reports) AddReceived(sender topology.NodeID, m *wire.Report) (isKept bo
 
 func getProgress(m *wire.Report) wire.Progress {
 	return wire.Progress{Incarnation: m.Incarnation, Position: m.End.Position}
+}
+
+// AddInherited keeps the observations of a peer, so that reports outlast the restart of any witnesses but all.
+func (r *Reports) AddInherited(observations []wire.Observation) {
+	for _, observation := range observations {
+		if observation.Node != r.host.ID && r.received[observation.Node].IsBefore(observation.Progress) {
+			r.received[observation.Node] = observation.Progress
+		}
+	}
+}
+
+// ShareObservations sends a recovering peer the reports of other groups.
+func (r *Reports) ShareObservations(peer host.Peer) {
+	h := r.host
+	observations := slices.DeleteFunc(r.ListObservations(), func(o wire.Observation) bool { return h.Layout.Group(o.Node) == h.Group })
+	if len(observations) > 0 {
+		h.Send(peer, &wire.WitnessReply{Observations: observations})
+	}
 }
 
 // AddStored takes an observation that an earlier release has stored as a report that this process has received.
