@@ -69,6 +69,9 @@ func (d *ownDisk) GetReservations() quorum.Vector { return d.state.Reserved }
 // markVouched follows a statement, or the confirmation of a first start.
 func (d *ownDisk) markVouched() { d.isVouched = true }
 
+// withdrawVouching ends the effect of a declaration and of any statement. It must precede a write of the state.
+func (d *ownDisk) withdrawVouching() { d.state.NeedsStatement, d.isVouched = true, false }
+
 // checkDisruption reports whether the machine was paused or resumed since the last call. Nothing vouches for the disk then.
 func (d *ownDisk) checkDisruption() (isDisrupted bool) {
 	marker := d.host.Machine.GetDisruptionMarker()

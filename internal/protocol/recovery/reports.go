@@ -54,7 +54,7 @@ func (r *Recovery) sendObservations(to host.Peer, id wire.RequestID) {
 	if group == h.Group {
 		reply.Fenced = h.Vector[h.Layout.Slot(to.Node)]
 	}
-	reply.Observations = r.reports.ListGroupObservations(group)
+	reply.Observations, reply.ReportAgeMillis = r.reports.ListGroupObservations(group), r.reports.GetAgeMillis(to.Node)
 	h.Send(to, reply)
 }
 

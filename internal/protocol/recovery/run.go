@@ -44,6 +44,8 @@ type run struct {
 	hasAwaitedWitnesses bool
 	// unlistedWitness is a node beyond the address book that has a report above this disk's progress, or nil.
 	unlistedWitness *topology.NodeID
+	// wasTrusted means that the disk was trusted until unlistedWitness answered.
+	wasTrusted bool
 	attempt
 }
 
@@ -75,7 +77,7 @@ func (a *run) resetAttempt(id wire.RequestID, reports *witness.Reports) {
 
 // choosePeerSet reports whether the attempt has the peers to fence and copy.
 func (a *run) choosePeerSet() bool {
-	return a.peers.ChoosePeers() && !a.disk.isReinstalled() && !a.mayUseAbandonedLog() && a.endAnswerWait(a.peers.GetCopyable())
+	return a.peers.ChoosePeers() && !a.disk.isReinstalled() && !a.distrustsPeers() && !a.mayUseAbandonedLog() && a.endAnswerWait(a.peers.GetCopyable())
 }
 
 // mayUseAbandonedLog reports whether no active majority confirms a registry log that a restore may have abandoned.

@@ -81,7 +81,7 @@ func (r *Recovery) buildStatus() (status Status, describe func(*Recovery) string
 		describe = func(*Recovery) string {
 			return "the owners of group 0, or a node with the same registry entries: an earlier release wrote the last ones, and a restore may have abandoned them; keep this disk"
 		}
-	case !r.run.needsResume():
+	case !r.run.needsResume() && !r.run.distrustsPeers():
 		describe = func(r *Recovery) string { return r.run.describeWait(r.addressCheck.describeAddress()) }
 	case r.run.unlistedWitness != nil:
 		status.NeedsRestore = true

@@ -9,6 +9,8 @@ const (
 	coldStartTimeout = time.Second
 	// sparePeerTimeout replaces it if a majority of the peers is active. A further peer then only spares the slowest copy.
 	sparePeerTimeout = 250 * time.Millisecond
+	// maxReportAgeError allows for the delay of a wire.WitnessReply, and for a witness whose clock has stopped for a while.
+	maxReportAgeError = 10 * time.Second
 	// maxStartedCount bounds state.Started. A peer's fence for an older start makes the disk count as replaced.
 	maxStartedCount = 4096
 	// addressProbeInterval exceeds a normal recovery, which then opens no connection

@@ -2,14 +2,16 @@ package recovery
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
 // AnswerUnverified tells a process that may not be at its node's address that it is a
-// surplus copy, if this node knows that. It changes no stored state.
+// surplus copy, if this node knows that. It changes no stored state, except that a report can withdraw a declaration.
 func (r *Recovery) AnswerUnverified(from host.Peer, message wire.Message) {
 	h := r.host
 	switch m := message.(type) {
@@ -24,19 +26,42 @@ func (r *Recovery) AnswerUnverified(from host.Peer, message wire.Message) {
 			h.Send(from, &wire.WitnessQuery{Active: true})
 		}
 	case *wire.WitnessReply:
-		history := r.incarnation.getHistory()
-		isAhead := func(observation wire.Observation) bool {
-			return observation.Node == h.ID && history.Lacks(observation.Progress)
-		}
-		if r.mayBeUnlistedWitness(from) && slices.ContainsFunc(m.Observations, isAhead) {
-			r.run.unlistedWitness = new(from.Node)
-			h.Logger.Warn("rejecting statements: " + r.run.describeUnlistedReport())
+		if r.mayBeUnlistedWitness(from) {
+			r.checkUnlistedReports(from.Node, m)
 		}
 	}
 }
 
-// mayBeUnlistedWitness reports whether from may be of a group that was added after this unvouched machine was saved.
-// No link from it can be verified, and a rehearsal may have added it, so its reports mark no disk. They only refute a statement.
+// mayBeUnlistedWitness reports whether from may be of a group that was added after this machine was saved.
+// No link from it can be verified, and a rehearsal may have added it, so its reports mark no disk stale. They only refute a statement or a declaration.
 func (r *Recovery) mayBeUnlistedWitness(from host.Peer) bool {
-	return !r.log.Members.GetAddressBook().Has(from.Node) && r.disk.JudgeAnchor() == quorum.Unvouched && r.run.unlistedWitness == nil
+	trust := r.disk.JudgeAnchor()
+	return !r.log.Members.GetAddressBook().Has(from.Node) && (trust == quorum.Unvouched || trust == quorum.Trusted && !r.disk.IsNew()) && r.run.unlistedWitness == nil
+}
+
+func (r *Recovery) checkUnlistedReports(witness topology.NodeID, m *wire.WitnessReply) {
+	h, history := r.host, r.incarnation.getHistory()
+	isAhead := func(observation wire.Observation) bool {
+		return observation.Node == h.ID && observation.Progress.Incarnation != r.incarnation.number && history.Lacks(observation.Progress)
+	}
+	if !slices.ContainsFunc(m.Observations, isAhead) {
+		return
+	}
+	if r.disk.JudgeAnchor() == quorum.Trusted {
+		// A report that was sent while this incarnation ran is that of a rehearsal's copy.
+		if age := time.Duration(m.ReportAgeMillis) * time.Millisecond; age > 0 && age+maxReportAgeError < h.Now.Sub(r.run.startTime) {
+			return
+		}
+		r.disk.withdrawVouching()
+		r.restartRecovery()
+		r.run.wasTrusted = true
+	}
+	r.run.unlistedWitness = &witness
+	h.Logger.Warn("rejecting statements: " + r.run.describeUnlistedReport())
+}
+
+// distrustsPeers reports whether the peers may have been rolled back too, and still count as trusted only because the witness has yet to reach them.
+// Once the address book lists the witness, its reports judge every owner.
+func (a *run) distrustsPeers() bool {
+	return a.wasTrusted && !a.disk.HasRestoreOrder() && !a.log.Members.GetAddressBook().Has(*a.unlistedWitness)
 }

@@ -100,7 +100,7 @@ func TestDecodeRejectsTruncatedAndUnknownMessages(t *testing.T) {
 }
 
 func TestEncodingChangesOnlyWithProtocolVersion(t *testing.T) {
-	const expected = "qcmesh-peer/11 3d5ca0331455dd921ec899fa65b0e386"
+	const expected = "qcmesh-peer/11 c84f55a1481e3496a8c761198c435f64"
 	hash := sha256.New()
 	for _, message := range buildSamples() {
 		hash.Write(encodeMessage(message))

@@ -32,6 +32,8 @@ type WitnessReply struct {
 	MayLackHistory bool
 	// IsNew means that the sender's disk was never active, and is not known to be stale.
 	IsNew bool
+	// ReportAgeMillis is the time since the receiver's observation arrived from that node, or 0 if that is unknown.
+	ReportAgeMillis uint64
 }
 
 func (*WitnessReply) Kind() Kind { return kindWitnessReply }
@@ -43,4 +45,5 @@ func (m *WitnessReply) Code(c *codec.Coder) {
 	c.Bool(&m.HasHistory)
 	c.Bool(&m.MayLackHistory)
 	c.Bool(&m.IsNew)
+	codec.Uint(c, &m.ReportAgeMillis)
 }

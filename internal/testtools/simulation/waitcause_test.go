@@ -3,6 +3,7 @@ package simulation
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
@@ -87,5 +88,52 @@ func TestUnlistedWitnessOfAnIntactGroupRefutesNoStatement(t *testing.T) {
 	runConfiguredScenario(t, meshConfig{replicas: 6, groupCount: 1, hasUndeclaredAnchors: true}, func(s *scenario) {
 		s.startBeforeUnlistedWitness(0)
 		s.waitForRecovery(s.nodes...)
+	})
+}
+
+// sendUnlistedReport shows p a report of its node from the next incarnation, which has arrived at the witness age ago.
+func (s *scenario) sendUnlistedReport(p *process, age time.Duration) {
+	report := wire.Progress{Incarnation: p.verifier.Recovery.GetIncarnation() + 1}
+	s.sendAsUnlistedNode(p, 0, &wire.WitnessReply{Observations: []wire.Observation{{Node: p.node.id, Progress: report}}, ReportAgeMillis: uint64(age.Milliseconds())})
+}
+
+// The witness reaches one owner at a time, so each could recover from those that are still active.
+func TestReportOfAnUnlistedWitnessRefutesADeclaration(t *testing.T) {
+	t.Parallel()
+	runScript(t, meshConfig{replicas: 6, groupCount: 1}, *firstSeed, func(s *scenario) {
+		s.isOperatorAbsent = true
+		for _, p := range listProcesses(s.nodes) {
+			s.sendUnlistedReport(p, time.Hour)
+			if s.runFor(2 * longWait); p.node.findVoter() != nil {
+				reportViolation("P5", "%s votes, although a witness has a later report from it", p)
+			}
+		}
+		s.sendStatement(s.signStatement(false))
+		s.runFor(2 * longWait)
+		s.requireTrust(quorum.Unvouched, s.nodes...)
+		if count := s.countRestoreRequests(); count != len(s.nodes) {
+			s.t.Fatalf("%d owners ask for a restore, expected all", count)
+		}
+		s.crashAllNodes()
+		s.startAllNodes()
+		s.runFor(2 * longWait)
+		s.requireTrust(quorum.Unvouched, s.nodes...)
+		// The witness may be a rehearsal's, so a statement ends the hold once it is gone.
+		s.sendStatement(s.signStatement(false))
+		s.waitForRecovery(s.nodes...)
+	})
+}
+
+// A copy has sent the report while the node ran, or the node itself has, to a group that was dropped since.
+func TestReportOfAnUnlistedWitnessStopsNoNodeThatKeptRunning(t *testing.T) {
+	runScenario(t, 6, 1, func(s *scenario) {
+		s.runFor(time.Minute)
+		s.expectUndisturbed(listProcesses(s.nodes), func() {
+			for _, p := range listProcesses(s.nodes) {
+				s.sendUnlistedReport(p, time.Second)
+				own := wire.Progress{Incarnation: p.verifier.Recovery.GetIncarnation(), Position: 1}
+				s.sendAsUnlistedNode(p, 0, &wire.WitnessReply{Observations: []wire.Observation{{Node: p.node.id, Progress: own}}})
+			}
+		})
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
@@ -17,13 +18,15 @@ type Reports struct {
 	host *host.Host
 	// received has the highest report that each node has sent to this process, or to a peer that has passed it on. Only these are given in answers.
 	received map[topology.NodeID]wire.Progress
+	// receiptTimes has the arrival of those that came from their own nodes.
+	receiptTimes map[topology.NodeID]time.Time
 	// known has, by slot and ascending, the highest report of each recent incarnation in this group, from any witness.
 	known [topology.MaxReplicas][]wire.Progress
 }
 
 // NewReports returns an empty set.
 func NewReports(h *host.Host) *Reports {
-	return &Reports{host: h, received: make(map[topology.NodeID]wire.Progress)}
+	return &Reports{host: h, received: make(map[topology.NodeID]wire.Progress), receiptTimes: make(map[topology.NodeID]time.Time)}
 }
 
 // AddReceived keeps m, unless it was reordered or its sender has forgotten the kept report.
@@ -31,7 +34,7 @@ func (r *Reports) AddReceived(sender topology.NodeID, m *wire.Report) (isKept bo
 	if kept := r.received[sender]; getProgress(m).IsBefore(kept) || kept.IsLostBy(m.Incarnation, m.Base) {
 		return false
 	}
-	r.received[sender] = getProgress(m)
+	r.received[sender], r.receiptTimes[sender] = getProgress(m), r.host.Now
 	return true
 }
 
@@ -44,6 +47,7 @@ func (r *Reports) AddInherited(observations []wire.Observation) {
 	for _, observation := range observations {
 		if observation.Node != r.host.ID && r.received[observation.Node].IsBefore(observation.Progress) {
 			r.received[observation.Node] = observation.Progress
+			delete(r.receiptTimes, observation.Node)
 		}
 	}
 }
@@ -66,6 +70,15 @@ func (r *Reports) AddStored(observation wire.Observation) {
 func (r *Reports) HasReceived(sender topology.NodeID) bool {
 	_, hasReport := r.received[sender]
 	return hasReport
+}
+
+// GetAgeMillis returns the wire.WitnessReply.ReportAgeMillis for sender.
+func (r *Reports) GetAgeMillis(sender topology.NodeID) uint64 {
+	receiptTime, isKnown := r.receiptTimes[sender]
+	if !isKnown {
+		return 0
+	}
+	return uint64(max(r.host.Now.Sub(receiptTime).Milliseconds(), 1))
 }
 
 // ListObservations returns the highest report that each node has sent to this process, in the order of the nodes.
