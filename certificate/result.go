@@ -35,8 +35,8 @@ const (
 	ReasonUnknownCommittee
 	ReasonEvidencePending
 	ReasonOverloaded
-	// ReasonRollbackDetected comes only from earlier releases. A group that may have
-	// been rolled back holds with ReasonNoMajority.
+	// ReasonRollbackDetected means that the owners have accepted another digest than
+	// this client or gateway has reported for the key. The client does not retry it.
 	ReasonRollbackDetected
 )
 

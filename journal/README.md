@@ -26,6 +26,7 @@ Decisions:
 
 Bugs:
 
+- [A running gateway reported two digests as accepted](bugs/running-gateway-accepts-again.md)
 - [A falsely declared group ignored its added witnesses](bugs/declared-group-ignores-added-witnesses.md)
 - [A rolling restart of the witnesses erased their reports](bugs/restarted-witnesses-forget.md)
 - [A reverted machine in a group of five gave a second digest](bugs/paused-owner-of-five-counted-itself.md)

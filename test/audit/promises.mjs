@@ -12,6 +12,7 @@ function* checkSingleAcceptance(model) {
   for (const [first, ...others] of model.acceptancesByKey.values()) {
     for (const call of others) if (call.digest !== first.digest) yield [call, `accepted ${call.digest} and ${first.digest}`];
   }
+  for (const call of model.calls) if (call.response?.reason === 'REASON_ROLLBACK_DETECTED') yield [call, 'the gateway withheld the acceptance of a second digest'];
 }
 
 function* checkMajority(model) {

@@ -36,6 +36,8 @@ type Config struct {
 	Random      *rand.Rand
 	// IsCoordinated sends each call to one owner, which asks the others.
 	IsCoordinated bool
+	// RemembersAcceptances replaces the acceptance of a second digest for a recent key by a hold with ReasonRollbackDetected.
+	RemembersAcceptances bool
 }
 
 // Collector holds the calls of one identity.
@@ -49,6 +51,7 @@ type Collector struct {
 	attempts       attemptTable
 	requestIDs     requestIDSource
 	proofs         proofCache
+	acceptances    recentAcceptances
 	isClosed       bool
 	finished       []*Call
 	lastResultAt   time.Time

@@ -26,7 +26,7 @@ func (c *checker) checkAcceptedDigest(events []event, accepted DigestID) {
 	for _, e := range events {
 		if e.IsAccepted() && e.Digest == accepted {
 			acceptedSince = acceptedSince.add(e.getEnd())
-		} else if e.IsAccepted() {
+		} else if e.IsAccepted() || e.Reason == certificate.ReasonRollbackDetected { // The client has withheld that acceptance.
 			c.reportEvent(RuleSingleAcceptance, e, "digest %d was accepted too", accepted)
 		}
 	}

@@ -108,6 +108,7 @@ func TestCheckOperations(t *testing.T) {
 			s.Reason, s.HistoryIncomplete = certificate.ReasonSealed, true
 		})}},
 
+		"second acceptance withheld":      {[]step{acceptedX, sendRequest(20, 30, 1, high).withChange(func(s *step) { s.Verdict, s.Reason = certificate.VerdictHold, certificate.ReasonRollbackDetected })}, []Rule{RuleSingleAcceptance}},
 		"two digests accepted":            {[]step{acceptedX, refusedY.withAcceptance(0)}, []Rule{RuleSingleAcceptance, RuleDurability}},
 		"quarantined signer counted":      {[]step{acceptedX, refusedY, lateProbe.withAcceptance(0)}, []Rule{RuleQuarantine}},
 		"refusal ignores stored evidence": {[]step{acceptedX, refusedY, sendRequest(40, 50, 0, overlap).withCommittee(otherCommittee).withRefusal(0)}, []Rule{RuleSameVerdict}},

@@ -172,7 +172,7 @@ func submitWithoutBackoff(sender *client.Client, call *Call) {
 	var handleOutcome func(*certificate.Result, error)
 	handleOutcome = func(result *certificate.Result, err error) {
 		switch {
-		case !time.Now().Before(call.Deadline) || err == nil && result.Verdict != certificate.VerdictHold:
+		case !time.Now().Before(call.Deadline) || err == nil && (result.Verdict != certificate.VerdictHold || result.Reason == certificate.ReasonRollbackDetected):
 			call.Done(result, err)
 		case err != nil: // the client fails over to another owner
 			sender.Submit(&call.Certificate, call.Deadline, call.Done)

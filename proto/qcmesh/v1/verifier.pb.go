@@ -89,7 +89,7 @@ const (
 	Reason_REASON_UNKNOWN_COMMITTEE Reason = 6
 	Reason_REASON_EVIDENCE_PENDING  Reason = 7
 	Reason_REASON_OVERLOADED        Reason = 8
-	// Never sent. A group that may have been rolled back gives REASON_NO_MAJORITY.
+	// Only from a gateway: the owners have accepted another digest than it has reported for the key.
 	Reason_REASON_ROLLBACK_DETECTED Reason = 9
 )
 
