@@ -55,6 +55,10 @@ func (l *protocolListener) dispatchConnection(conn *tls.Conn) {
 			return
 		}
 		accepted = l.server.admitHTTPConnection(conn)
+	} else if conn.ConnectionState().HandshakeComplete {
+		// It completed as ctx ended. http.Server would see no error, and serve the buffered requests without admission.
+		conn.NetConn().Close()
+		return
 	}
 	if !l.deliverResult(acceptResult{conn: accepted}) {
 		accepted.Close()
