@@ -71,7 +71,7 @@ func (g *globalOptions) printExplanation(w io.Writer, e *explain.Explanation, ce
 // formatCommand returns a command line for a shell.
 func (g *globalOptions) formatCommand(arguments []string, certificatePath string) string {
 	words := []string{"qcmesh"}
-	if g.directory != defaultDirectory {
+	if g.directory != defaultDirectory && !slices.Contains(arguments, "--directory") {
 		words = append(words, "--directory", g.directory)
 	}
 	if index := slices.Index(arguments, explain.CertificatePlaceholder); index >= 0 && certificatePath != "-" {

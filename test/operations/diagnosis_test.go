@@ -31,7 +31,8 @@ func TestCommandsDescribeAMeshWithoutGroup0(t *testing.T) {
 	meshtest.RequireNoError(t, os.CopyFS(meshdirectory.GetClientDirectory(clientOnly), os.DirFS(meshdirectory.GetClientDirectory(mesh.Directory))))
 	meshtest.RunCommand(t, exitSuccess, "explain", writeCertificate(t, accepted), "--directory", clientOnly).RequireText("would accept")
 	mesh.KillNodes(0, 1, 2)
-	meshtest.RunCommand(t, exitSuccess, "explain", writeCertificate(t, meshtest.SignFirst(eur, heldRound)), "--directory", clientOnly).RequireText("would hold", "Start node-0")
+	meshtest.RunCommand(t, exitSuccess, "explain", writeCertificate(t, meshtest.SignFirst(eur, heldRound)), "--directory", clientOnly).
+		RequireText("would hold", "Start node-0", "qcmesh node --directory MESH_DIRECTORY --id node-0")
 
 	mesh.RunCommand(exitSuccess, "topology").RequireText("Group 0: active, 1 committee epochs", "node-5", "uses the registry log of node-")
 	waitForExplanation(t, mesh, meshtest.SignFirst(eur, heldRound), certificate.ReasonNoMajority,

@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"cmp"
 	"fmt"
 	"io/fs"
 	"os"
@@ -122,6 +123,26 @@ func TestExplainWritesNothing(t *testing.T) {
 	proofs, err := observer.FetchEvidence(t.Context())
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "proof count", len(proofs.Evidence), 0)
+}
+
+// A signer's machine has no admin directory, and so no default for the mesh's name.
+func TestExplainPrintsASignCommandThatASignerCanRun(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMeshWith(t, meshdirectory.Options{Mesh: "production", NodeCount: 3, Replicas: 3})
+	eur, directory := mesh.RegisterCommittee("eur"), t.TempDir()
+	replacements := map[string]string{"NEW_FILE": filepath.Join(directory, "new.json"), "KEY_FILE": filepath.Join(directory, "key.pem")}
+	meshtest.RunCommand(t, exitSuccess, "keygen", "--output", replacements["KEY_FILE"], "--id", "signer")
+	for round, meshName := range []string{"production", "local", "staging"} {
+		eur.Mesh = meshName
+		signed := eur.SignRelease(uint64(round), "release", 0, demo.Threshold-1)
+		replacements[explain.CertificatePlaceholder] = writeCertificate(t, signed)
+		arguments := waitForExplanation(t, mesh, signed, certificate.ReasonBelowThreshold).Steps[0].Arguments
+		for index, argument := range arguments {
+			arguments[index] = cmp.Or(replacements[argument], argument)
+		}
+		meshtest.RunCommand(t, exitSuccess, append(arguments, "--directory", directory)...).
+			RequireText(fmt.Sprintf(`Signed digest %s for mesh "production", %s`, signed.HeadDigest, signed.Key))
+	}
 }
 
 func TestExplainRejectsAMalformedFileWithoutAMesh(t *testing.T) {

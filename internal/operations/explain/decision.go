@@ -227,7 +227,16 @@ func (v *evaluation) adviseOnSigners() {
 		return
 	}
 	v.addStep(fmt.Sprintf("The weight must rise by %d. Get signatures from %s, and submit the certificate again.",
-		v.Threshold-*v.Weight, strings.Join(v.listIDs(v.selectCandidates(usable)), ", ")), "sign", "--certificate", CertificatePlaceholder, "--output", "NEW_FILE", "KEY_FILE")
+		v.Threshold-*v.Weight, strings.Join(v.listIDs(v.selectCandidates(usable)), ", ")), v.buildSignArguments()...)
+}
+
+// buildSignArguments names the mesh, which a signer's machine does not know. `sign` extends only a certificate that has a valid signature.
+func (v *evaluation) buildSignArguments() []string {
+	source := []string{"--certificate", CertificatePlaceholder}
+	if !slices.ContainsFunc(v.signed.Signatures, func(signed certificate.Signature) bool { return v.isAuthentic(v.view.Mesh, &signed) }) {
+		source = append(v.formatKeyFlags(), "--digest", base64.StdEncoding.EncodeToString(v.signed.HeadDigest[:]))
+	}
+	return slices.Concat([]string{"sign", "--mesh", v.view.Mesh}, source, []string{"--output", "NEW_FILE", "KEY_FILE"})
 }
 
 // selectCandidates returns those of usable that have not signed, without those that can only replace a relative.
@@ -246,5 +255,9 @@ func (v *evaluation) selectCandidates(usable bitset.Set) bitset.Set {
 }
 
 func (v *evaluation) addRecordStep(text string) {
-	v.addStep(text, "record", "--committee", v.Committee, "--epoch", strconv.FormatUint(v.Epoch, 10), "--round", strconv.FormatUint(v.Round, 10))
+	v.addStep(text, append([]string{"record"}, v.formatKeyFlags()...)...)
+}
+
+func (v *evaluation) formatKeyFlags() []string {
+	return []string{"--committee", v.Committee, "--epoch", strconv.FormatUint(v.Epoch, 10), "--round", strconv.FormatUint(v.Round, 10)}
 }

@@ -141,7 +141,8 @@ func (e *Explanation) explainOutage(status *meshclient.Status, id topology.Group
 		}
 	}
 	if len(down) > 0 {
-		e.addStep(fmt.Sprintf("Start %s, each on its own host, or repair the network to them.", strings.Join(down, ", ")), "node", "--id", down[0])
+		e.addStep(fmt.Sprintf("Start %s, each on its own host, or repair the network to them. MESH_DIRECTORY has that host's nodes/, and is /var/lib/qcmesh with systemd.",
+			strings.Join(down, ", ")), "node", "--directory", "MESH_DIRECTORY", "--id", down[0])
 		e.addStep("Only if a machine is permanently lost, replace its node.", "topology", "replace", "NODE", "--host", "NEW_HOST")
 	}
 	if group.Advice != "" {
