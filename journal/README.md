@@ -163,6 +163,7 @@ Bugs:
 - [A busy owner never refused a forgery](bugs/busy-owner-holds-forgeries.md)
 - [A client could ask outdated verifiers again and again](bugs/refresh-draws-the-same-verifiers.md)
 - [Lookups took all CPU time of a client that could not reach the mesh](bugs/lookups-without-answers.md)
+- [A handshake that completed as it timed out was served without admission](bugs/late-handshake-served-without-admission.md)
 
 ## Commands and the rest
 
@@ -200,6 +201,7 @@ Bugs:
 - [A scan counted the nodes of another group](bugs/scan-of-the-wrong-node.md)
 - [Mistakes in config.json passed unnoticed](bugs/strict-configuration.md)
 - [Commands waited for a lock without a limit](bugs/unbounded-lock-wait.md)
+- [`explain` printed two commands that fail](bugs/explain-prints-failing-commands.md)
 
 ## Evidence, marks and statements
 
@@ -467,6 +469,7 @@ Bugs:
 - [A rotation from a backup undid a node's revocation](bugs/rotation-from-backup-undoes-revocation.md)
 - [A stopped witness blocked a cold start without end](bugs/stopped-rehearsed-witness.md)
 - [A witness's tested backup stops an intact group](bugs/tested-witness-backup.md)
+- ["Recover from a disaster" sealed a healthy mesh, and its step 7 failed](bugs/disaster-procedure-seals-needlessly.md)
 
 ## Restore
 

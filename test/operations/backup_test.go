@@ -136,7 +136,7 @@ func TestManualRecoversFromADisasterWithItsBackup(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 6)
 	manual, owners, keyCopy := openBackupManual(t, mesh), mesh.ListOwners(0), copyAdminDirectory(t, mesh)
-	meshtest.RequireEqual(t, "block count", len(manual.blocks), 8)
+	meshtest.RequireEqual(t, "block count", len(manual.blocks), 9)
 	manual.runBlock(0, "identity issue")
 	follower := startFollower(t, manual.buildCommand(1, "--follow"))
 	waitForBackup(t, manual.getBackupPath(), func(*backup.Summary) bool { return true })
@@ -163,6 +163,12 @@ func TestManualRecoversFromADisasterWithItsBackup(t *testing.T) {
 	waitForAnswers(t, mesh)
 	manual.runBlock(6, "restore --all", "REPLACED=node-0,node-1,node-2,node-3,node-4,node-5")
 	manual.runBlock(7, "registry apply")
+	manual.runBlock(8, "identity issue")
+	for _, name := range []string{"config.json", "revoked-nodes.json"} {
+		content := readText(t, filepath.Join(manual.directory, "after-disaster", name))
+		meshtest.RequireNoError(t, os.WriteFile(filepath.Join(manual.directory, "backup-agent", "client", name), []byte(content), 0o600))
+	}
+	meshtest.RunCommand(t, exitSuccess, "--directory", filepath.Join(manual.directory, "backup-agent"), "backup", "create", filepath.Join(t.TempDir(), "backup"))
 
 	mesh.RequireReason(meshtest.SignConflict(committee, 1), certificate.ReasonSealed)
 	committee.Epoch = readSuccessorEpochs(t, getSuccessorPath(mesh))["eur"]
@@ -183,6 +189,20 @@ func TestManualRecoversFromADisasterWithItsBackup(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "backup", "import", manual.getBackupPath()).RequireText("Added 0 updates and 0 proofs")
 	mesh.RunCommand(exitSuccess, "registry", "successors", "--output", getSuccessorPath(mesh))
 	mesh.RunCommand(exitSuccess, "registry", "apply", getSuccessorPath(mesh))
+}
+
+func TestManualRecoversALostAdminDirectoryWithoutASeal(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 6)
+	manual, keyCopy := openBackupManual(t, mesh), copyAdminDirectory(t, mesh)
+	committee := mesh.RegisterCommittee("eur")
+	mesh.RunCommand(exitSuccess, "backup", "create", manual.getBackupPath())
+
+	meshtest.RequireNoError(t, meshdirectory.ReplaceDirectory(meshdirectory.GetAdminDirectory(mesh.Directory), meshdirectory.GetAdminDirectory(keyCopy)))
+	manual.runBlock(4, "backup import")
+	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
+	applyRevocation(mesh, committee.GetMemberID(0))
+	mesh.RequireReason(meshtest.SignFirst(committee, 2), certificate.ReasonBelowThreshold)
 }
 
 func TestFollowerOutlastsOutagesAndSavesANodeRevocation(t *testing.T) {
