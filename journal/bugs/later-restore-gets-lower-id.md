@@ -10,7 +10,7 @@
 
 **Cost.** Up to two minutes, once.
 
-**What remains.** A longer lead keeps the step (`TestKnownIssueRestoreAfterAFarFutureIDOutranksALaterOne`). No formula avoids that: the ID must exceed the known one, and equal the clock once that has passed it.
+**What remains.** A longer lead keeps the step (`restore/erased_future_restore_outranks_later_one.py` shows an erased ID that is two hours ahead, as an expected failure). No formula avoids that: the ID must exceed the known one, and equal the clock once that has passed it.
 If it also grew with the clock, all restores before that moment would share one 100 ms range, and so their unused epochs. A shorter period raises the chance of a second digest by the factor by which it narrows this hold. Only waiting does neither.
 
 **Test.** `TestRestoreWaitsForAnIDThatIsJustAheadOfTheClock`.

@@ -11,7 +11,7 @@
 The first fix rejected such a clock. `TestSchedulesWithProductionCommands` then failed in 22 schedules, because its nodes' clocks are up to 48 hours ahead, and a restore must work with them.
 Taking the ID from the nodes' clocks was not built: wrong clocks could then put it above the ID of a later restore.
 
-**What remains.** An auditor has no journal, and still relies on the ID. That needs the nodes' time in the registry log, and so a new entry format.
+**What remains.** An auditor has no journal, and still relies on the ID. That needs the nodes' time in the registry log, and so a new entry format. `restore/slow_clock_hides_lost_acceptances_from_auditor.py` shows it, as an expected failure.
 
 **Cost.** None.
 

@@ -22,7 +22,7 @@ with crashes, pauses and partitions, but no lost disk. It counted the final mark
 | Three, as in an even race | 63 | 64 | No fix is possible. Four endorsers, of which one is silent, leave the same disks, and a group of six promises to survive that. |
 | One or two | 26 | 24 | Not fixed. In each, recovering owners had copied the mark, and their own disks had no grounds to refuse it. |
 
-Two changes would void more of the last row. Neither was built:
+`TestKnownIssueMinorityMarkThatRecoveriesCopyStaysListed` shows the last row, as an expected failure. Two changes would void more of it. Neither was built:
 
 - A recovery could dispute on the grounds that it copies. Within one silent owner of six that is safe, since an acceptance leaves at most three witnesses against it.
   But two silent owners of six, or one of five, would then erase a paid release from every list although the other endorsers still have it. `TestUnnoticedRollbackVoidsNoAcceptance` forbids that, and a digest too many costs one lookup in a ledger.

@@ -1,7 +1,9 @@
 package operations
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -10,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -107,4 +110,29 @@ func TestConsoleShowsTheLogThatARestoreHasReplaced(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "restore")
 	console.waitForValue("committees?state=sealed", "rows.#.committee", `["eur","usd"]`)
 	console.waitForValue("summary", "registry.isStale", "false")
+}
+
+// No call is accepted, so no rate of acceptances may exceed 0. This is expected to fail, because the rates count the three remaining owners' votes.
+func TestKnownIssueConsoleShowsAcceptancesDuringAHold(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 6)
+	committee, console := mesh.RegisterCommittee("eur"), startConsole(t, mesh.Directory)
+	verifier, _ := mesh.OpenClient()
+	console.waitForValue("mesh", "[status.readyCount,total.votes.accept]", "[6,0]")
+	mesh.KillNodes(0, 1, 2)
+	var round uint64
+	meshtest.WaitUntil(t, func() error {
+		round++
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		result, err := verifier.Verify(ctx, meshtest.SignFirst(committee, round))
+		if err != nil {
+			return err // No owner has answered yet.
+		}
+		meshtest.RequireEqual(t, "verdict", result.Verdict, certificate.VerdictHold)
+		if console.checkValue("mesh", "history.#(votes.accept>0)#", "[]") == nil {
+			return errors.New("the console shows no acceptance; remove this known issue from docs/known-issues.md, and invert its test")
+		}
+		return nil
+	})
 }

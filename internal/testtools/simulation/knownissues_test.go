@@ -70,3 +70,28 @@ func TestKnownIssueTwoValuesOfOneBallotStopTheRegistry(t *testing.T) {
 		s.restoreGroup(0)
 	})
 }
+
+// Only node 5 endorses certificateX, so its mark must become void. It does if nodes 3 and 4 get the proof against a signer before they copy the mark.
+func TestKnownIssueMinorityMarkThatRecoveriesCopyStaysListed(t *testing.T) {
+	for name, hasRestarts := range map[string]bool{"all owners run": false, "two owners restart": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 6, 1, func(s *scenario) {
+				s.isolateNodes(s.nodes[5])
+				if hasRestarts {
+					s.nodes[3].crash()
+					s.nodes[4].crash()
+				}
+				s.submitUnloggedProof()
+				s.endorseAt(certificateX, s.nodes[5])
+				s.repairMesh()
+				s.runFor(2 * maxOutageDuration)
+				result := s.expectVerdict(s.nodes[0].getProcess().submit(certificateX), certificate.VerdictRefuse)
+				if isListed := len(result.PossiblyAcceptedDigests) > 0; hasRestarts {
+					expectKnownIssue(isListed)
+				} else if isListed {
+					t.Fatalf("the result is %+v, expected no possibly accepted digest", result)
+				}
+			})
+		})
+	}
+}
