@@ -66,7 +66,7 @@ def install_current_release(mesh, nodes):
     """Selects this release for stopped nodes of an earlier one, and declares their anchors if mesh.is_declared."""
     harness.QCMESH = QCMESH
     for node in nodes if mesh.is_declared else []:
-        edit_config(f"{mesh.directory}/nodes/node-{node}/config.json", lambda config: config.update(anchorDirectory="../../anchors"))
+        edit_config(f"{mesh.directory}/nodes/node-{node}/config.json", lambda config: config.update(anchorDirectory=DECLARED_ANCHOR_DIRECTORY))
 
 
 def quarantine_signers(mesh, signers):
