@@ -64,6 +64,7 @@ Bugs:
 - [A rolled-back registry group confirmed another group's first start](bugs/rolled-back-registry-confirms-first-start.md)
 - [Groups with some new disks named no command, and could wait for each other](bugs/first-start-hides-the-command.md)
 - [A reinstalled group started as new, and stayed trusted](bugs/reinstalled-group-stays-trusted.md)
+- [Reinstalled groups had two ways to the reserved first-start ID](bugs/reinstalled-group-gets-reserved-id.md)
 - [A full disk made a group wait for `resume`](bugs/reopened-store-waits-for-resume.md)
 - [An overtaken report marked a disk only when its group needed it](bugs/overtaken-report-marks-late.md)
 - [A recovery waited forever for a part of a log that a revert had erased](bugs/scan-beyond-a-reverted-log.md)

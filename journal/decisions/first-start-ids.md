@@ -31,6 +31,7 @@ If a restart leaves too few owners with an ID to pass it on, the others ask thos
 - A bound group that has no epoch yet, and loses too many disks, needs a restore. Before, it could start anew if it had lost all.
 - Entries with bindings have format version 4, and up to 11 bytes more per group. The peer protocol has version 11, and the stored recovery state version 2.
 - Registry snapshots have version 9, so each node replays its log once at the upgrade.
+- A group without an epoch needs all of its owners at the upgrade, and a restore order that reaches half of a group must be repeated. [Both](../bugs/reinstalled-group-gets-reserved-id.md) keep ID 0 from reinstalled groups.
 - A vote has one more comparison with the group's row in the registry.
 
 **Checks.** The quorum model lets every first start succeed, and finds no second digest in 2,384,636 states of six owners. Each of its three weakened rules has a counterexample.

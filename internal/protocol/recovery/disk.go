@@ -32,6 +32,8 @@ type state struct {
 	OrderID uint64
 	// FirstStartID is that of the last recovery or restore order.
 	FirstStartID registry.FirstStartID
+	// lacksFirstStartID means that the state was read in a format without one. It is not stored.
+	lacksFirstStartID bool
 }
 
 // distrust ends only with a completed recovery.
@@ -58,6 +60,8 @@ func (s *state) Code(c *codec.Coder) {
 	codec.Uint(c, &s.OrderID)
 	if version >= 2 {
 		s.FirstStartID.Code(c)
+	} else {
+		s.lacksFirstStartID = true
 	}
 }
 
@@ -89,6 +93,7 @@ func JudgeDisk(h *host.Host, memory MemoryAnchor) *Disk {
 	} else {
 		disk.upgradeState(h, anchor.EarlierProgress)
 	}
+	s.upgradeFirstStartID(h)
 	s.joinInterimStates(h)
 	switch isNew := s.Progress.Incarnation == 0 && h.Store.GetOrigin() == storage.OriginFormatted && !anchor.WasReleased; {
 	case anchor.State == host.AnchorMismatched:

@@ -56,11 +56,6 @@ func (d *ownDisk) permitStaleDisks(orderID uint64) {
 // HasRestoreOrder reports whether an order permits the running recovery to use stale disks.
 func (d *ownDisk) HasRestoreOrder() bool { return d.restoreID != 0 }
 
-// IsNamedByPendingRestore reports whether the disk has taken an order, in any start, whose seals the registry log lacks.
-func (d *ownDisk) IsNamedByPendingRestore() bool {
-	return d.HasRestoreOrder() || d.host.IsRestorePending() && d.state.OrderID > d.host.Registry.Groups.GetRestoreID(d.host.Group)
-}
-
 func (d *ownDisk) isRestoring() bool { return d.HasRestoreOrder() || d.host.IsRestorePending() }
 
 // getIncarnationFloor returns the group's latest restore ID as an incarnation.

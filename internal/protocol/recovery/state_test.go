@@ -67,7 +67,7 @@ func TestStateFormatChangesOnlyWithItsVersion(t *testing.T) {
 	}
 
 	var decoded state
-	sample.FirstStartID = registry.ReservedFirstStartID
+	sample.FirstStartID, sample.lacksFirstStartID = registry.ReservedFirstStartID, true
 	if err := codec.Decode(slices.Concat([]byte{1}, encoded[1:len(encoded)-8]), &decoded); err != nil || !reflect.DeepEqual(decoded, sample) {
 		t.Errorf("version 1 decodes to %+v with error %v, expected %+v", decoded, err, sample)
 	}

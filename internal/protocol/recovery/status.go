@@ -81,6 +81,11 @@ func (r *Recovery) buildStatus() (status Status, describe func(*Recovery) string
 		describe = func(*Recovery) string {
 			return "the owners of group 0, or a node with the same registry entries: an earlier release wrote the last ones, and a restore may have abandoned them; keep this disk"
 		}
+	case r.run.needsCommonID():
+		status.NeedsRestore = true
+		describe = func(r *Recovery) string {
+			return peerset.FormatRestoreCommand(r.host.Group) + ": the disks are from different first starts, or a restore has reached only some of them"
+		}
 	case !r.run.needsResume() && !r.run.distrustsPeers():
 		describe = func(r *Recovery) string { return r.run.describeWait(r.addressCheck.describeAddress()) }
 	case r.run.unlistedWitness != nil:
@@ -92,6 +97,12 @@ func (r *Recovery) buildStatus() (status Status, describe func(*Recovery) string
 		status.NeedsResume, describe = true, func(r *Recovery) string { return r.run.describeChoice() }
 	}
 	return status, describe
+}
+
+// needsCommonID reports whether only a restore can give enough owners one first-start ID.
+func (a *run) needsCommonID() bool {
+	return a.host.IsDue(a.startTime.Add(coldStartTimeout)) && a.query.HasHistory() &&
+		a.peers.GetReserved() == a.host.GetOtherOwners() && a.peers.HasTooManyIDs() && !a.needsResume()
 }
 
 // needsResume is false until the active peers have had time to answer.
@@ -141,7 +152,7 @@ func (a *run) describeWait(addressAdvice string) string {
 		return "the last answers of its peers and witnesses"
 	case a.peers.GetResumedPeers() != 0:
 		return a.host.ListOwners(h.Group, a.peers.GetResumedPeers()) + " to recover, because their latest reports are ahead of them"
-	case missing != 0 && (isFirstStart || a.disk.HasRestoreOrder()):
+	case missing != 0 && (isFirstStart || a.disk.HasRestoreOrder() || a.peers.HasTooManyIDs()):
 		return fmt.Sprintf("an answer from every owner, which a first start or a restore needs (%s)%s", a.peers.DescribeUncounted(missing), addressAdvice)
 	case missing != 0:
 		return fmt.Sprintf("%d trusted owners (%d found; %s)%s",

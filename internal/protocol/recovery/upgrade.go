@@ -87,6 +87,7 @@ func (d *Disk) upgradeState(h *host.Host, anchored []wire.Progress) {
 	}
 	s := &d.state
 	*s, d.EarlierBoots, d.EarlierCursors = earlier.state, earlier.boots, earlier.cursors
+	s.lacksFirstStartID = true
 	// The first release's incarnations did not exceed the IDs of its restores.
 	s.OrderID = h.Registry.Groups.GetRestoreID(h.Group)
 	if d.WasActive = s.recordStop(h); !d.WasActive {
@@ -108,6 +109,19 @@ func (d *Disk) upgradeState(h *host.Host, anchored []wire.Progress) {
 			h.Logger.Warn("the disk is stale: it has not passed a value of anchor.bin", "disk", s.Progress, "anchor", progress)
 			s.markRolledBack()
 		}
+	}
+}
+
+// upgradeFirstStartID keeps the reserved ID for a disk of an earlier release only if that may have voted. Any other may be of
+// a group that was installed again with that release. It gets an ID of its own, so that its group begins a new first start.
+func (s *state) upgradeFirstStartID(h *host.Host) {
+	if !s.lacksFirstStartID || s.Progress.Incarnation == 0 || s.RestoreID != 0 || witness.HasLoggedHistory(h, h.Group) {
+		return
+	}
+	// The registry omits withheld entries, and those that follow a damaged one.
+	hasLaterEntry := h.Get(storage.Key{Space: host.SpaceRegistryLog, Round: h.Registry.Size()}) != nil
+	if !hasLaterEntry && h.Store.GetOrigin() != storage.OriginSalvaged {
+		s.FirstStartID = max(registry.FirstStartID(h.Random.Uint64()), registry.ReservedFirstStartID+1)
 	}
 }
 

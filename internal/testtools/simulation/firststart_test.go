@@ -7,10 +7,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
 // reinstallNodes starts nodes on the formatted stores of an installation, once their earlier messages have arrived.
@@ -278,4 +281,92 @@ func TestFirstEpochWaitsForEachGroupsID(t *testing.T) {
 	}); err != nil {
 		t.Fatal(err)
 	}
+}
+
+// The machines of group 0 return to the end of an earlier release's first start, which is what a reinstallation with that release leaves.
+func TestGroupThatAnEarlierReleaseHasStartedAgainHolds(t *testing.T) {
+	t.Parallel()
+	s := &scenario{newMesh(meshConfig{replicas: 6, groupCount: 2, isFromEarlierRelease: true}, rand.New(rand.NewPCG(*firstSeed, 0)), nil), t}
+	if err := catchViolation(func() {
+		owners, unused := s.getOwners(0), collectImages(s.getOwners(0))
+		conflicting := s.acceptInNewEpoch(0)
+		conflicting.digest = buildDigest(1)
+		s.crashAllNodes()
+		s.restores.hasLostGroups = true
+		s.runFor(longWait)
+		for slot, n := range owners {
+			var earlier earlierState
+			encoded := unused[slot].findRecord(stateKey).value
+			requireDecoded(encoded, codec.Decode(encoded, &earlier.statePrefix))
+			n.replaceMachine(unused[slot].removeRecords(func(key storage.Key) bool { return key == stateKey }), machine{isEarlierRelease: true})
+			n.disks[0].appendValue(earlierStateKey, &earlier)
+			n.start()
+		}
+		s.runFor(longWait)
+		s.resumeGroup(0, func(*process) bool { return true })
+		s.runUntil(func() error { return checkActive(owners) })
+		startNodes(s.getOwners(1)...)
+		s.restoreLostGroups(conflicting)
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The images are from between a restore's order and its seals. Four return, one at a time, after the group has started as new.
+func TestImageWithARestoreOrderGivesAReinstalledGroupNoID(t *testing.T) {
+	t.Parallel()
+	s := &scenario{newMesh(meshConfig{replicas: 6, groupCount: 2, hasUndeclaredAnchors: true}, rand.New(rand.NewPCG(*firstSeed, 0)), nil), t}
+	if err := catchViolation(func() {
+		s.waitUntilSettled()
+		owners, seals := s.getOwners(0), s.orderRestores(1)
+		s.runFor(longWait)
+		images := collectImages(owners)
+		s.applyUpdate(seals)
+		conflicting := s.acceptInNewEpoch(0)
+		conflicting.digest = buildDigest(1)
+
+		s.crashAllNodes()
+		s.restores.hasLostGroups = true
+		s.reinstallNodes(owners...)
+		s.runFor(longWait)
+		s.stateFirstStart(0)
+		s.runUntil(func() error { return checkActive(owners) })
+		s.isOperatorAbsent = true
+		for slot, n := range owners[:4] {
+			n.restartFrom(images[slot])
+			s.runFor(maxOutageDuration)
+		}
+		s.isOperatorAbsent = false
+		startNodes(s.getOwners(1)...)
+		s.runFor(maxOutageDuration)
+		s.restoreLostGroups(conflicting)
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The order reaches three owners, and the group then loses power.
+func TestGroupAsksForARestoreThatHasReachedHalfOfIt(t *testing.T) {
+	runScenario(t, 6, 1, func(s *scenario) {
+		order := &registry.RestoreOrder{Restore: registry.Restore{ID: s.restores.chooseID()}}
+		s.dropPackets(hasType[*wire.Reserve])
+		for _, p := range listProcesses(s.nodes[:3]) {
+			order.BootIDs = []uint64{uint64(p.verifier.Recovery.GetStatus().Boot)}
+			p.runEvent(func() {
+				if err := p.verifier.Recovery.BeginRestore(meshAuthority.Sign(order)); err != nil {
+					reportViolation("restore", "%s rejected the order: %v", p, err)
+				}
+			})
+		}
+		s.runFor(longWait)
+		s.crashAllNodes()
+		s.stopFaults()
+		s.runFor(maxOutageDuration)
+		for _, p := range listProcesses(s.nodes) {
+			if status := p.verifier.Recovery.GetStatus(); !status.NeedsRestore {
+				reportViolation("progress", "%s waits for %q, expected it to ask for a restore", p, status.WaitingFor)
+			}
+		}
+		s.restoreGroup(0)
+	})
 }

@@ -55,7 +55,7 @@ func (s *earlierState) Code(c *codec.Coder) {
 	}
 }
 
-// eraseFirstStartIDs ends the first start of a new mesh as an earlier release does: each stored state gets format version 1.
+// eraseFirstStartIDs ends the first start of a new mesh, and leaves its disks with the ID that an upgrade gives to those of a used group.
 func (m *mesh) eraseFirstStartIDs() {
 	m.waitUntilSettled()
 	m.runUntil(func() error {
@@ -67,9 +67,8 @@ func (m *mesh) eraseFirstStartIDs() {
 	for _, p := range m.processes {
 		*p.verifier.FirstStartID = registry.ReservedFirstStartID
 		for _, state := range []*logRecord{p.disk.findRecord(stateKey), p.store.findRecord(stateKey)} {
-			if state.value[0] != 1 {
-				state.value = slices.Concat([]byte{1}, state.value[1:len(state.value)-8])
-			}
+			const idSize = 8
+			state.value = slices.Concat(state.value[:len(state.value)-idSize], make([]byte, idSize))
 		}
 	}
 }
@@ -106,6 +105,9 @@ func (d *disk) appendValue(key storage.Key, value codec.Value) {
 func (g *faultGenerator) upgradeNode(p *process) {
 	if p.node.isStale() || p != p.node.findVoter() || p.hasFirstStartID() {
 		return
+	}
+	if _, isBound := p.verifier.Registry.Groups.FindFirstStartID(p.node.group); !isBound || p.verifier.GetUnsyncedSize() > 0 {
+		return // Its peers keep running, so it would lose the ID that the log is about to bind.
 	}
 	g.mark(adoptedDisk)
 	p.downgradeNode()

@@ -17,7 +17,7 @@ func (s *Set) JudgeOwner(slot int) quorum.Trust {
 	switch {
 	case !owner.Active && IsForeignFence(s.host.Vector[slot], owner.Base, owner.Started):
 		return quorum.Replaced
-	case !s.isOwnerNew(slot) && s.host.IsForeignFirstStart(owner.FirstStartID) && !s.disk.IsNamedByPendingRestore():
+	case !s.isOwnerNew(slot) && s.host.IsForeignFirstStart(owner.FirstStartID) && !s.disk.HasRestoreOrder():
 		return quorum.Replaced
 	case !s.reports.HasLostReport(slot, owner.Incarnation, owner.DiskHistory):
 		return owner.Trust

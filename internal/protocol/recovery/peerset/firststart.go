@@ -15,8 +15,8 @@ import (
 // unvouched disk as unvouchedTrust. A disk inherits an ID only from owners that all have it, and that suffice by themselves.
 // Otherwise it takes an ID that no earlier process can have had, and that no existing entry of a registry log can therefore name.
 func (s *Set) FindFirstStartID(peers quorum.Slots, unvouchedTrust quorum.Trust) (id registry.FirstStartID, isFound bool) {
-	if s.disk.IsNamedByPendingRestore() {
-		// The restore seals the epochs of every first start.
+	if s.disk.HasRestoreOrder() {
+		// The restore seals the epochs of every first start. One that only the disk remembers may have ended before the latest epoch.
 		return registry.ReservedFirstStartID, s.CountOwners(peers, unvouchedTrust).IsSufficient(s.host.Layout)
 	}
 	if id, isFound = s.findInheritedID(peers, unvouchedTrust); isFound {
@@ -54,6 +54,11 @@ func (s *Set) deriveNewID(peers quorum.Slots, unvouchedTrust quorum.Trust) (id r
 	}
 	digest := sha256.Sum256(codec.Append(nil, &reserved))
 	return max(registry.FirstStartID(binary.LittleEndian.Uint64(digest[:])), registry.ReservedFirstStartID+1), true
+}
+
+// HasTooManyIDs reports whether the owners that have answered would suffice if they had one first-start ID.
+func (s *Set) HasTooManyIDs() bool {
+	return s.CountOwners(s.GetReserved(), quorum.Unvouched).IsSufficient(s.host.Layout) && !s.CanRecoverFrom(s.GetReserved())
 }
 
 // RequestNewFirstStart asks the active owners of an interrupted first start to recover again, because they are too few to pass on its ID.

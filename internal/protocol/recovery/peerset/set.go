@@ -31,8 +31,6 @@ type Disk interface {
 	HasUncheckedEntries(trustedSize uint64) bool
 	// HasRestoreOrder reports whether an order permits this recovery to use stale disks.
 	HasRestoreOrder() bool
-	// IsNamedByPendingRestore also holds after a restart, until the registry log has that restore.
-	IsNamedByPendingRestore() bool
 	// GetReservations returns its wire.GroupState.Reserved.
 	GetReservations() quorum.Vector
 }
