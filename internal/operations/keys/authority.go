@@ -43,7 +43,7 @@ type RotationOptions struct {
 // EnrollRecoveryKey makes the key at path, which it creates if needed, the only one that
 // can replace the authority key, which changes too. The log comes first, because it admits only one enrollment.
 func (a *Manager) EnrollRecoveryKey(ctx context.Context, path string, confirm membership.ConfirmFunc) (*Authority, error) {
-	statuses, err := a.FetchStatusesForChange(ctx)
+	statuses, err := a.FetchStatusesForChange(ctx, confirm)
 	if err != nil {
 		return nil, err
 	}

@@ -106,12 +106,15 @@ func (a *Manager) planRotation(ctx context.Context, options RotationOptions, rec
 	if err := a.reviewForeignKeys(plan, discarded, options.ReinstatedNodes); err != nil {
 		return nil, err
 	}
+	revoked := slices.DeleteFunc(a.ListRevokedNodes(), func(node topology.NodeID) bool { return !plan.book.GetKeys(node).AwaitsReplacement })
+	if question := a.DescribeUnpublishedRevocationDamage(statuses, revoked); question != "" {
+		questions = append(questions, question)
+	}
 	if len(questions) > 0 {
 		if err := options.Confirm(ctx, strings.Join(questions, "; and ")); err != nil {
 			return nil, err
 		}
 	}
-	revoked := slices.DeleteFunc(a.ListRevokedNodes(), func(node topology.NodeID) bool { return !plan.book.GetKeys(node).AwaitsReplacement })
 	plan.redated = a.DeleteUnpublishedRemovalTimes(statuses, revoked)
 	plan.reinstateNodes(options.ReinstatedNodes)
 	return plan, ctx.Err()

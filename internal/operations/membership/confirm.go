@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
@@ -65,6 +66,36 @@ func (a *Manager) confirmNodeRevocation(ctx context.Context, statuses []meshclie
 		return nil
 	}
 	return confirm(ctx, fmt.Sprintf("group %d loses its majority, and holds all its keys", group))
+}
+
+// DescribeUnpublishedRevocationDamage returns "" unless a group needs owners among revoked for its majority, and no node has their revocations.
+// It assumes that such an owner is ready, because the command no longer accepts its status.
+func (a *Manager) DescribeUnpublishedRevocationDamage(statuses []meshclient.StatusReply, revoked []topology.NodeID) string {
+	if len(revoked) == 0 || len(meshclient.ListAnswering(statuses)) == 0 {
+		return ""
+	}
+	reported := a.JoinReportedGenerations(statuses)
+	var damages []string
+	for _, group := range a.ListGroups() {
+		var ready, unpublished []topology.NodeID
+		for _, owner := range a.ListOwners(group) {
+			if slices.Contains(revoked, owner) && reported[owner] < a.Mesh.AddressBook.GetKeys(owner).MinGeneration {
+				unpublished = append(unpublished, owner)
+			} else if meshclient.FindStatus(statuses, owner).Response.GetReady() {
+				ready = append(ready, owner)
+			}
+		}
+		if !a.HasMajority(ready, group) && a.HasMajority(slices.Concat(ready, unpublished), group) {
+			damages = append(damages, fmt.Sprintf("group %d may lose its majority, and hold all its keys, because the command publishes the unconfirmed revocation of %s",
+				group, FormatNodeList(unpublished)))
+		}
+	}
+	return strings.Join(damages, "; and ")
+}
+
+// rejectDamage is the ConfirmFunc of FetchStatusesForChange for a command without --yes.
+func rejectDamage(_ context.Context, damage string) error {
+	return fmt.Errorf("%s; first start the other owners, or run `qcmesh identity revoke NODE --force --yes`", damage)
 }
 
 // DrainGroups permanently stops the placement of new committee epochs on groups.

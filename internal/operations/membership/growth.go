@@ -28,7 +28,7 @@ func (a *Manager) GrowGroups(ctx context.Context, hosts []meshdirectory.Host) (*
 	if replicas := a.Mesh.Genesis.Replicas; replicas != topology.GrowableReplicas {
 		return nil, fmt.Errorf("the mesh was created with groups of %d, and only groups of %d can grow", replicas, topology.GrowableReplicas)
 	}
-	statuses, err := a.FetchStatusesForChange(ctx)
+	statuses, err := a.FetchStatusesForChange(ctx, rejectDamage)
 	if err != nil {
 		return nil, err
 	}

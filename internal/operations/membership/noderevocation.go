@@ -15,7 +15,7 @@ import (
 // RevokeNode revokes the keys of a node through the address book, so the registry group need not be ready. It succeeds only once
 // a majority of that group has stored the book. Running it again only updates the client directory and publishes the book again.
 func (a *Manager) RevokeNode(ctx context.Context, id topology.NodeID, confirm ConfirmFunc) (warnings []string, err error) {
-	statuses, err := a.FetchStatusesForChange(ctx)
+	statuses, err := a.FetchStatusesForChange(ctx, confirm)
 	if err != nil {
 		return nil, err
 	}
@@ -128,7 +128,7 @@ func (a *Manager) RecordStoppedMachines(ctx context.Context, confirmedStopped []
 	if !slices.ContainsFunc(confirmedStopped, func(id topology.NodeID) bool { return a.Addresses.Find(id).Keys.MayStillRun }) {
 		return nil
 	}
-	_, err := a.changeTopology(ctx, func([]meshclient.StatusReply) ([]topology.NodeID, error) {
+	_, err := a.changeTopology(ctx, rejectDamage, func([]meshclient.StatusReply) ([]topology.NodeID, error) {
 		return nil, a.Mesh.ConfirmStopped(confirmedStopped)
 	})
 	return err

@@ -36,7 +36,7 @@ func (a *Manager) RetireGroups(ctx context.Context, groups []topology.GroupID, c
 	if err != nil {
 		return nil, err
 	}
-	change, err := a.changeTopology(ctx, func(statuses []meshclient.StatusReply) ([]topology.NodeID, error) {
+	change, err := a.changeTopology(ctx, confirm, func(statuses []meshclient.StatusReply) ([]topology.NodeID, error) {
 		if stopped := slices.DeleteFunc(slices.Clone(remaining), func(group topology.GroupID) bool { return a.HasMajority(meshclient.ListAnswering(statuses), group) }); len(stopped) > 0 {
 			if err := confirm(ctx, fmt.Sprintf("groups %v have no running majority, so their statements for pruned keys are lost, and a conflict with one gives no evidence; "+
 				"start those groups unless their disks are lost", stopped)); err != nil {

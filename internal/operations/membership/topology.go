@@ -123,7 +123,7 @@ func (a *Manager) describeGroup(id topology.GroupID, state *registry.State) Grou
 // AddNodes creates new groups and publishes their addresses. They get no
 // committee epoch until ActivateGroups.
 func (a *Manager) AddNodes(ctx context.Context, nodeCount int, hosts []meshdirectory.Host) (*TopologyChange, error) {
-	statuses, err := a.FetchStatusesForChange(ctx)
+	statuses, err := a.FetchStatusesForChange(ctx, rejectDamage)
 	if err != nil {
 		return nil, err
 	}
@@ -182,7 +182,7 @@ func (a *Manager) findActivatedGroupCount(ctx context.Context, statuses []meshcl
 // with empty disks, and publishes their addresses. It does not need the registry group.
 func (a *Manager) ReplaceNodes(ctx context.Context, plan func(*topology.AddressBook) ([]meshdirectory.Replacement, error), confirm ConfirmFunc) (*TopologyChange, error) {
 	var ids []topology.NodeID
-	change, err := a.changeTopology(ctx, func(statuses []meshclient.StatusReply) ([]topology.NodeID, error) {
+	change, err := a.changeTopology(ctx, confirm, func(statuses []meshclient.StatusReply) ([]topology.NodeID, error) {
 		replacements, err := plan(&a.Addresses)
 		if err != nil {
 			return nil, err
@@ -217,8 +217,8 @@ func (a *Manager) isRunning(ctx context.Context, statuses []meshclient.StatusRep
 	return meshclient.FindStatus(statuses, id).Err == nil
 }
 
-func (a *Manager) changeTopology(ctx context.Context, change func([]meshclient.StatusReply) ([]topology.NodeID, error)) (*TopologyChange, error) {
-	statuses, err := a.FetchStatusesForChange(ctx)
+func (a *Manager) changeTopology(ctx context.Context, confirm ConfirmFunc, change func([]meshclient.StatusReply) ([]topology.NodeID, error)) (*TopologyChange, error) {
+	statuses, err := a.FetchStatusesForChange(ctx, confirm)
 	if err != nil {
 		return nil, err
 	}
@@ -250,13 +250,19 @@ func (a *Manager) ListSigningWarnings(ids []topology.NodeID) []string {
 }
 
 // FetchStatusesForChange is ReconcileAddressBook with a majority of the registry group. The change will also
-// publish the revocations of interrupted commands, so those get the present time.
-func (a *Manager) FetchStatusesForChange(ctx context.Context) ([]meshclient.StatusReply, error) {
+// publish the revocations of interrupted commands, so those get the present time, and need confirm if they cost a group its majority.
+func (a *Manager) FetchStatusesForChange(ctx context.Context, confirm ConfirmFunc) ([]meshclient.StatusReply, error) {
 	statuses, err := a.WaitForQuorum(ctx, a.ReconcileAddressBook)
-	if err == nil {
-		a.repeatUnpublishedRevocations(statuses)
+	if err != nil {
+		return statuses, err
 	}
-	return statuses, err
+	if damage := a.DescribeUnpublishedRevocationDamage(statuses, a.ListRevokedNodes()); damage != "" {
+		if err := confirm(ctx, damage); err != nil {
+			return nil, err
+		}
+	}
+	a.repeatUnpublishedRevocations(statuses)
+	return statuses, nil
 }
 
 // ReconcileAddressBook adopts the mesh's newest address book, and returns the statuses of its nodes. It fails if
@@ -333,7 +339,7 @@ func (a *Manager) InstallAddressBook(ctx context.Context) []meshclient.Reply[qcm
 // ActivateGroups waits until the added groups are ready, then lets new committee
 // epochs use them, and returns them.
 func (a *Manager) ActivateGroups(ctx context.Context) ([]topology.GroupID, error) {
-	statuses, err := a.FetchStatusesForChange(ctx)
+	statuses, err := a.FetchStatusesForChange(ctx, rejectDamage)
 	if err != nil {
 		return nil, err
 	}
