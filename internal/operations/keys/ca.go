@@ -55,7 +55,12 @@ func (a *Manager) ActivateCA(ctx context.Context, skipNodes bool) error {
 func (a *Manager) RetireCAs(ctx context.Context, skipNodes bool, confirm membership.ConfirmFunc) error {
 	var localNames, callers []string
 	trust := a.Mesh.CA.GetNewestTrust()
-	for _, directory := range a.Mesh.ListIdentityDirectories() {
+	// No renewal replaces a revoked certificate, and no node needs the trust in it.
+	directories, _, err := a.selectDirectories(nil, credentials.CertificateFile)
+	if err != nil {
+		return err
+	}
+	for _, directory := range directories {
 		leaf, err := credentials.ReadLeaf(filepath.Join(directory, credentials.CertificateFile))
 		if err != nil {
 			return err
