@@ -1,10 +1,14 @@
 package keys
 
 import (
+	"context"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/operations/keys"
+	"github.com/wilhaven/qcmesh/internal/operations/membership"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
@@ -32,6 +36,28 @@ func TestCARetirementWaitsForRunningServices(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "identity", "renew", directory)
 	mesh.RunCommand(exitSuccess, "ca", "retire")
 	requireAcceptance()
+}
+
+func TestCARetirementPollsTheNodesAgainAfterItsPrompt(t *testing.T) {
+	t.Parallel()
+	mesh, directory := meshtest.StartMesh(t, 5), t.TempDir()
+	committee := mesh.RegisterCommittee("eur")
+	mesh.RunCommand(exitSuccess, "identity", "issue", "bank-7/payments", "--output", directory)
+	service, _ := meshtest.OpenClient(t, directory)
+	_, err := service.Verify(meshtest.NewContext(t), meshtest.SignFirst(committee, 1))
+	meshtest.RequireNoError(t, err)
+	for _, arguments := range [][]string{{"ca", "add"}, {"ca", "activate"}, {"identity", "renew"}} {
+		mesh.RunCommand(exitSuccess, arguments...)
+	}
+	trust, operator, isPrompted := readFile(t, getAdminPath(mesh, "ca.pem")), mesh.OpenAdmin(), false
+	err = keys.New(membership.New(operator)).RetireCAs(t.Context(), false, func(context.Context, string) error {
+		mesh.StopNodes(4)
+		operator.Timeout, isPrompted = time.Second, true
+		return nil
+	})
+	meshtest.RequireEqual(t, "isPrompted", isPrompted, true)
+	meshtest.RequireEqual(t, "the retirement fails", err != nil, true)
+	meshtest.RequireEqual(t, "ca.pem", readFile(t, getAdminPath(mesh, "ca.pem")), trust)
 }
 
 func TestDrasticStepsNeedConfirmation(t *testing.T) {

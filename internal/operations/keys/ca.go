@@ -84,17 +84,31 @@ func (a *Manager) RetireCAs(ctx context.Context, skipNodes bool, confirm members
 		a.SignKeyHolder()
 	}
 	if !skipNodes {
-		if err := a.waitForAnswers(ctx); err != nil {
-			return fmt.Errorf("every node must run with a certificate from the newest CA, unless you pass --force: %w", err)
+		if err := a.waitForRenewedNodes(ctx); err != nil {
+			return err
 		}
 		if callers, err = a.fetchUntrustedCallers(ctx, trust); err != nil {
 			return err
 		}
 	}
-	if err := a.confirmCARetirement(ctx, trust, callers, localNames, confirm); err != nil {
+	confirmAndPoll := func(ctx context.Context, damage string) error {
+		if err := confirm(ctx, damage); err != nil || skipNodes {
+			return err
+		}
+		return a.waitForRenewedNodes(ctx) // The prompt may have waited for any length of time.
+	}
+	if err := a.confirmCARetirement(ctx, trust, callers, localNames, confirmAndPoll); err != nil {
 		return err
 	}
 	return a.Mesh.ChangeCA(a.Mesh.CA.Retire)
+}
+
+// waitForRenewedNodes requires that the connections trust only the newest CA.
+func (a *Manager) waitForRenewedNodes(ctx context.Context) error {
+	if err := a.waitForAnswers(ctx); err != nil {
+		return fmt.Errorf("every node must run with a certificate from the newest CA, unless you pass --force: %w", err)
+	}
+	return nil
 }
 
 // waitForAnswers returns once every node has completed a handshake, and answers in one poll.

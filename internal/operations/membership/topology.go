@@ -15,6 +15,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/operations/journal"
 	"github.com/wilhaven/qcmesh/internal/operations/meshclient"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/registryfile"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -336,6 +337,8 @@ func (a *Manager) InstallAddressBook(ctx context.Context) []meshclient.Reply[qcm
 	return meshclient.CallEach(ctx, &a.Observer, a.ListNodes(), meshclient.NodeClient.InstallAddressBook, request)
 }
 
+var errAddedNodeNotReady = errors.New("every added node must be ready")
+
 // ActivateGroups waits until the added groups are ready, then lets new committee
 // epochs use them, and returns them.
 func (a *Manager) ActivateGroups(ctx context.Context) ([]topology.GroupID, error) {
@@ -357,12 +360,23 @@ func (a *Manager) ActivateGroups(ctx context.Context) ([]topology.GroupID, error
 		return nil, err
 	}
 	added := slices.DeleteFunc(a.ListGroups(), func(group topology.GroupID) bool { return int(group) < state.GroupCount() })
-	if _, err := a.WaitForFreshStatuses(ctx, a.ListOwners(added...), meshclient.CheckReady); err != nil {
-		return nil, fmt.Errorf("every added node must be ready: %w", err)
+	owners := a.ListOwners(added...)
+	// The registry read before the signature can wait for group 0, so another poll follows it.
+	checkStillReady := func(*registryfile.Effects) error {
+		if slices.ContainsFunc(a.FetchStatuses(ctx, owners), func(status meshclient.StatusReply) bool { return !status.Response.GetReady() }) {
+			return errAddedNodeNotReady
+		}
+		return nil
 	}
-	if err := a.Mesh.FinishPendingAddition(); err != nil {
-		return nil, err
+	for {
+		if _, err := a.WaitForFreshStatuses(ctx, owners, meshclient.CheckReady); err != nil {
+			return nil, fmt.Errorf("%w: %w", errAddedNodeNotReady, err)
+		}
+		if err := a.Mesh.FinishPendingAddition(); err != nil {
+			return nil, err
+		}
+		if _, err := a.ApplyAfterReview(ctx, &registry.Update{GroupCount: a.GetGroupCount()}, checkStillReady); !errors.Is(err, errAddedNodeNotReady) {
+			return added, err
+		}
 	}
-	_, err = a.Apply(ctx, &registry.Update{GroupCount: a.GetGroupCount()})
-	return added, err
 }
