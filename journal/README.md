@@ -403,6 +403,7 @@ Bugs:
 - [`registry verify` passed a rollback, and omitted inherited revocations](bugs/comparison-passes-rollbacks.md)
 - [Revocations did not reach running clients, and a missing file made receipts valid](bugs/revocation-file-not-applied.md)
 - [An interrupted revocation made real receipts invalid](bugs/interrupted-revocation-dates-removal.md)
+- [A restart published an interrupted revocation with its old time](bugs/restart-publishes-interrupted-revocation.md)
 - [`topology activate` still signed on old statuses](bugs/activation-on-old-statuses.md)
 - [A revoked node's directory blocked `ca retire`](bugs/ca-retirement-blocked-by-revoked-node.md)
 - [The rerun of a revocation cost a group its majority without a confirmation](bugs/revocation-rerun-skips-majority-check.md)

@@ -13,7 +13,7 @@ import (
 )
 
 // RevokeNode revokes the keys of a node through the address book, so the registry group need not be ready. It succeeds only once
-// a majority of that group has stored the book. Running it again only updates the client directory and publishes the book again.
+// a majority of that group has stored the book. Running it again only updates the local directories and publishes the book again.
 func (a *Manager) RevokeNode(ctx context.Context, id topology.NodeID, confirm ConfirmFunc) (warnings []string, err error) {
 	statuses, err := a.FetchStatusesForChange(ctx, confirm)
 	if err != nil {
@@ -22,7 +22,7 @@ func (a *Manager) RevokeNode(ctx context.Context, id topology.NodeID, confirm Co
 	var clientErr error // It must not keep the revocation from the nodes.
 	// Nodes can report a later key than the revoked ones, from another copy of the admin directory.
 	if keys := a.Addresses.Find(id).Keys; keys.AwaitsReplacement && a.Mesh.Reports.ReportedGenerations[id] <= keys.MinGeneration {
-		clientErr = a.Mesh.UpdateClientDirectory()
+		clientErr, a.Mesh.HasOutdatedNodeDirectories = a.Mesh.UpdateClientDirectory(), true
 	} else if err := a.confirmNodeRevocation(ctx, statuses, id, confirm); err != nil {
 		return nil, err
 	} else {

@@ -50,6 +50,11 @@ func (a *Manager) commitAddressBook(ctx context.Context, statuses []meshclient.S
 		}
 		return nil
 	})
+	if a.Mesh.HasOutdatedNodeDirectories && (len(holders) > 0 || a.WithoutQuorum) {
+		if err := a.Mesh.UpdateNodeDirectories(); err != nil {
+			a.ReportProgress("warning: a node's directory lacks address book version %d until that node gets it from a peer: %v", a.Addresses.Version, err)
+		}
+	}
 	if err == nil && !a.HasMajority(holders, topology.RegistryGroup) {
 		err = fmt.Errorf("%w: %d of its nodes have address book version %d, and %d are required, so the earlier addresses and keys may stay in force; "+
 			"keep this admin directory, and run `qcmesh topology activate` once they run",

@@ -25,6 +25,8 @@ type bookChange struct {
 	pending pendingFiles
 	// interruptedVersionCount is the number of versions that book skips, because interrupted commands have reserved them.
 	interruptedVersionCount uint64
+	// skipsNodeDirectories leaves the nodes' copies of book to UpdateNodeDirectories.
+	skipsNodeDirectories bool
 }
 
 // changeAddressBook runs change on the next version of the address book, and
@@ -56,7 +58,7 @@ func (m *Mesh) changeAddressBookAs(signer authority.Signer, change func(*bookCha
 	}
 	m.Authority, m.AddressBook = signer, *previous.Clone()
 	m.AddressBook.Version, m.AddressBook.IsFirstFormat = max(usedVersion+1, topology.GetFirstVersion(len(signer.Chain))), false
-	next := &bookChange{m, &m.AddressBook, m.getPendingFiles(), usedVersion - previous.Version}
+	next := &bookChange{mesh: m, book: &m.AddressBook, pending: m.getPendingFiles(), interruptedVersionCount: usedVersion - previous.Version}
 	if err := change(next); err != nil {
 		m.AddressBook = previous
 		return err
@@ -74,7 +76,17 @@ func (m *Mesh) changeAddressBookAs(signer authority.Signer, change func(*bookCha
 	if err := m.UpdateClientDirectory(); err != nil {
 		return err
 	}
-	hasRevocations := atomicfile.IsPresent(filepath.Join(adminDirectory, credentials.RevokedNodesFile))
+	if next.skipsNodeDirectories {
+		m.HasOutdatedNodeDirectories = true
+		return nil
+	}
+	return m.UpdateNodeDirectories()
+}
+
+// UpdateNodeDirectories writes the address book to each local node directory, from which a start of the node publishes it.
+func (m *Mesh) UpdateNodeDirectories() error {
+	m.HasOutdatedNodeDirectories = false
+	hasRevocations := atomicfile.IsPresent(filepath.Join(GetAdminDirectory(m.Directory), credentials.RevokedNodesFile))
 	return parallel.RunEach(m.ListNodes(), func(id topology.NodeID) (err error) {
 		directory := config.GetNodeDirectory(m.Directory, id)
 		if !atomicfile.IsPresent(directory) {

@@ -10,8 +10,10 @@ import (
 )
 
 // RevokeNode writes an address book that revokes every key of node id.
+// It skips the nodes' directories: after an interruption, a restart would publish the book with a removal time that precedes real votes.
 func (m *Mesh) RevokeNode(id topology.NodeID) error {
 	return m.changeAddressBook(func(c *bookChange) error {
+		c.skipsNodeDirectories = true
 		c.revokeKeys(id, c.chooseKeyGeneration(id)).AwaitsReplacement = true
 		return nil
 	})

@@ -27,8 +27,10 @@ type Mesh struct {
 	AddressBook topology.AddressBook
 	// IsReadOnly keeps an adopted or merged address book out of the directory.
 	IsReadOnly bool
-	Reports    NodeReports
-	settings   adminSettings
+	// HasOutdatedNodeDirectories means that UpdateNodeDirectories must follow the publication of AddressBook.
+	HasOutdatedNodeDirectories bool
+	Reports                    NodeReports
+	settings                   adminSettings
 }
 
 // LoadMesh reads the admin directory of meshDirectory.
