@@ -65,6 +65,27 @@ func TestCompareTellsARestoreFromAFork(t *testing.T) {
 	withKey := func(name string) *registry.Update {
 		return &registry.Update{Lineage: []registry.Declaration{{ID: "f", PublicKey: registrytest.DerivePublicKey(name)}}}
 	}
+	// In reversed order, an unlisted case is a rollback that loses only what restore 9 did to epoch 7.
+	const lostSeal = `the seal of committee "eur" epoch 7 is missing`
+	const lostRestore = `the restore of group 0, which may have lost records of committee "eur" epoch 7, is missing`
+	const reopenedEpoch = `committee "eur" epoch 2 is registered again, and not sealed`
+	type reversedResult struct {
+		relation  registryexport.Relation
+		lostFacts []string
+	}
+	expectedReversed := map[string]reversedResult{
+		"equal":                    {consistent, []string{}},
+		"prefix":                   {rollback, []string{`committee "eur" epoch 2 is missing`, lostSeal, lostRestore}},
+		"shorter log":              {consistent, []string{}},
+		"two definitions":          {fork, []string{}},
+		"one restore ID in both":   {fork, []string{}},
+		"restore of another group": {fork, []string{}},
+		"complete restore":         {rollback, []string{reopenedEpoch, lostSeal, lostRestore}},
+		"restore of a restore":     {rollback, []string{}},
+		"redefined epoch":          {rollback, []string{`committee "eur" epoch 2 has other members or another threshold`, lostSeal, lostRestore}},
+		"reopened epoch":           {rollback, []string{reopenedEpoch, lostSeal, lostRestore}},
+		"replaced key":             {rollback, []string{lostSeal, lostRestore, fmt.Sprintf(`the key %s of "f" is missing`, registrytest.DerivePublicKey("g"))}},
+	}
 	for _, c := range []struct {
 		name             string
 		first, second    extension
@@ -110,7 +131,12 @@ func TestCompareTellsARestoreFromAFork(t *testing.T) {
 			reversed, err := registryexport.Compare([2]*registryexport.History{b, a}, [2]string{"second", "first"})
 			require.NoError(t, err)
 			require.Equal(t, "reversed commonSize", reversed.CommonSize, 3)
-			require.Equal(t, "reversed relation is a fork", reversed.Relation == fork, c.expectedRelation == fork)
+			expected, isListed := expectedReversed[c.name]
+			if !isListed {
+				expected = reversedResult{rollback, []string{lostSeal, lostRestore}}
+			}
+			require.Equal(t, "reversed relation", reversed.Relation, expected.relation)
+			require.Equal(t, "reversed lost facts", reversed.LostFacts, expected.lostFacts)
 			require.Equal(t, "reversed IsExplained", reversed.IsExplained(), c.expectedRelation == rollback || a.State.Checkpoint() == b.State.Checkpoint())
 		})
 	}
