@@ -19,7 +19,7 @@ func TestOfflineRotationUndoesNoRetirementAndDisablesTheOldKey(t *testing.T) {
 	old := takeBackup(t, mesh)
 	mesh.RunCommand(exitSuccess, "topology", "drain", "1")
 	mesh.KillNodes(meshtest.ListOwners(1)...)
-	mesh.RunCommand(exitSuccess, "topology", "retire", "1")
+	mesh.RunCommand(exitSuccess, "topology", "retire", "1", "--yes")
 	mesh.RegisterCommittee("eur") // This commits the earlier writes.
 	superseded := copyAdminDirectory(t, mesh)
 	mesh.KillNodes(nodes...)
@@ -64,7 +64,7 @@ func TestRotationBeforeReadinessUndoesNoRetirement(t *testing.T) {
 	old := takeBackup(t, mesh)
 	mesh.RunCommand(exitSuccess, "topology", "drain", "1")
 	mesh.KillNodes(meshtest.ListOwners(1)...)
-	mesh.RunCommand(exitSuccess, "topology", "retire", "1")
+	mesh.RunCommand(exitSuccess, "topology", "retire", "1", "--yes")
 	mesh.RegisterCommittee("eur") // This commits the earlier writes.
 	mesh.KillNodes(meshtest.ListOwners(0)...)
 	meshtest.RequireNoError(t, mesh.Start(0, 1, 2, 3))
@@ -86,7 +86,7 @@ func TestUnreadyNodeRejectsTheAddressesOfARotationWithoutItsRetirement(t *testin
 	old := takeBackup(t, mesh)
 	mesh.RunCommand(exitSuccess, "topology", "drain", "1")
 	mesh.KillNodes(meshtest.ListOwners(1)...)
-	mesh.RunCommand(exitSuccess, "topology", "retire", "1")
+	mesh.RunCommand(exitSuccess, "topology", "retire", "1", "--yes")
 	mesh.RegisterCommittee("eur") // This commits the earlier writes.
 	mesh.KillNodes(meshtest.ListOwners(0)...)
 	old.rotateOffline(mesh, meshtest.ListOwners(0, 1)...).

@@ -57,7 +57,7 @@ func TestRotationOnOldDisksKeepsARetirement(t *testing.T) {
 			mesh.ApplyUpdate(&registry.Update{Seals: pruned, Prunes: pruned})
 			mesh.RunCommand(exitSuccess, "topology", "drain", "1")
 			mesh.KillNodes(meshtest.ListOwners(1)...)
-			mesh.RunCommand(exitSuccess, "topology", "retire", "1")
+			mesh.RunCommand(exitSuccess, "topology", "retire", "1", "--yes")
 			waitForReceivedLog(t, mesh)
 			mesh.KillNodes(nodes...)
 			for _, node := range nodes {
