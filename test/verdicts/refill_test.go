@@ -1,10 +1,12 @@
 package verdicts
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -18,6 +20,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/storage"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
 // The filler has fillerCount records of fillerSize bytes from firstFillerRound on, which make a log long enough to import.
@@ -88,10 +91,22 @@ func TestEmptyDiskVotesDuringItsRefill(t *testing.T) {
 	mesh.WaitForStatus(func(status meshclient.NodeStatus) bool { return status.VotesEarly && !status.Ready }, 4)
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
 
+	// Node-4 votes on a key once node-2 has sent it or its highest rounds, and node-2 sends nothing behind a frozen write.
+	early := meshtest.SignFirst(committee, firstFillerRound+fillerCount)
+	belowThreshold := *early
+	belowThreshold.Signatures = early.Signatures[:1]
+	meshtest.WaitUntil(t, func() error {
+		mesh.RequireReason(&belowThreshold, certificate.ReasonBelowThreshold)
+		status, err := mesh.getService(4).GetStatus(t.Context(), &qcmeshv1.GetStatusRequest{})
+		counts := status.GetUsage().GetReasonCounts()
+		if !slices.ContainsFunc(counts, func(count *qcmeshv1.ReasonCount) bool { return count.Reason == qcmeshv1.Reason_REASON_BELOW_THRESHOLD }) {
+			return fmt.Errorf("node-4 has not voted on the key: its counts are %v, with error %w", counts, err)
+		}
+		return nil
+	})
 	fileSystems[2].writeMutex.Lock()
 	allowWrites := sync.OnceFunc(fileSystems[2].writeMutex.Unlock)
 	defer allowWrites()
-	early := meshtest.SignFirst(committee, firstFillerRound+fillerCount)
 	mesh.RequireReason(early, certificate.ReasonQuorumMet)
 
 	allowWrites()
