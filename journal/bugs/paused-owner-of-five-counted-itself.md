@@ -5,11 +5,14 @@ recovered with the two owners that had missed the acceptance, and accepted a sec
 
 **Cause.** After a pause, the declaration vouched for the disk again. It is false in this case, but it is the usual way to revert a virtual machine, and a group of five tolerates no silent owner.
 
-**Fix.** In an odd or growing group, a paused owner does not count itself until it has a statement. Its peers still count it, because an intact peer loses nothing by that, and so all five can pause at once.
+**Fix.** In an odd or growing group, a paused owner does not count itself until it has a statement. Its trusted peers still count it, because an intact peer loses nothing by that, and so all five can pause at once.
 Making the disk unvouched for everybody would be simpler, but any pause of three owners would then need `resume`. A group of one is exempt, because it has no peer.
 
 **Cost.** A pause while two owners of five are down holds the group until a third peer returns, or until `resume`. So does a machine that starves a node for 2 s then.
-The mark is not stored, so a restart ends it: a revert that is followed by a restart is a plain false declaration.
 
-**Test.** `review/whole_machine_snapshot_second_digest.py` and `TestPausedOwnerOfFiveDoesNotCountItself`. `documented/memory_snapshot_second_digest.py` again reverts a declared journal.
+**The first version** kept the mark in memory, and let every peer count the paused owner. A model that tested it got second digests by restarting the held node, and by adding a peer with an empty disk. The mark is now stored, and sent to the peers.
+
+**What remains.** Two machines of five that are reverted together count each other. Preventing that would hold a group whenever two owners pause beside one that is down.
+
+**Test.** `review/whole_machine_snapshot_second_digest.py`, `review/reverted_owner_of_five_regains_trust.py` and `TestPausedOwnerOfFiveDoesNotCountItself`. `documented/memory_snapshot_second_digest.py` again reverts a declared journal.
 For three running owners of five, `recovery/faults_beside_dead_site.py` and the simulator's outages now require a request for `resume` after a pause, and a decision within 5 s of it. `TestThreeOwnersDecideAndTwoHold` runs `resume` for its paused owner.

@@ -10,7 +10,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-// stateVersion 2 adds FirstStartID.
+// stateVersion 2 adds FirstStartID and WasPaused.
 const stateVersion = 2
 
 // Rounds 0, 1, 4, 5 and 16 of the space have values of earlier releases.
@@ -44,6 +44,8 @@ type distrust struct {
 	NeedsStatement bool
 	// IsUpgrading means that an earlier release was the last to be active on the disk.
 	IsUpgrading bool
+	// WasPaused means that a process on the disk may have been resumed from a snapshot of its whole machine.
+	WasPaused bool
 }
 
 func (s *state) Code(c *codec.Coder) {
@@ -60,6 +62,7 @@ func (s *state) Code(c *codec.Coder) {
 	codec.Uint(c, &s.OrderID)
 	if version >= 2 {
 		s.FirstStartID.Code(c)
+		c.Bool(&s.WasPaused)
 	} else {
 		s.lacksFirstStartID = true
 	}
@@ -73,8 +76,6 @@ type Disk struct {
 	disruptionMarker uint64
 	// isVouched means that the process's MemoryAnchor vouches for the disk.
 	isVouched bool
-	// wasDisrupted means that the process was paused before it reopened the store.
-	wasDisrupted bool
 	// WasActive means that no recovery has begun on the disk since it was last active.
 	WasActive bool
 	// EarlierBoots and EarlierCursors are those that an earlier release has kept in its state, if this start converts that.
@@ -107,7 +108,7 @@ func JudgeDisk(h *host.Host, memory MemoryAnchor) *Disk {
 		s.NeedsStatement = true
 	}
 	disk.isVouched = anchor.State == host.AnchorMatched && disk.disruptionMarker == memory.disruptionMarker && memory.matchesDisk(s, getOpenedEnd(h))
-	disk.wasDisrupted = memory.wasDisrupted || memory.incarnations != nil && disk.disruptionMarker != memory.disruptionMarker
+	s.WasPaused = s.WasPaused || memory.incarnations != nil && disk.disruptionMarker != memory.disruptionMarker
 	// Only a recovering disk gets this write, and its state already has the end of the last active incarnation.
 	h.Load(earlyProgressKey, &disk.earlyProgress)
 	disk.earlyProgress.recordStop(h, s.Progress.Incarnation, getOpenedEnd(h))

@@ -42,9 +42,9 @@ func (d *ownDisk) JudgeAnchor() quorum.Trust {
 }
 
 // MayBeSilent reports whether this node must not count its own trusted disk. A pause may be a revert of the whole machine, with
-// its declared journal, and the group has no owner to spare for that. Its peers count it, so that all can pause at once.
+// its declared journal, and the group has no owner to spare for that. Its trusted peers count it, so that all can pause at once.
 func (d *ownDisk) MayBeSilent() bool {
-	return d.wasDisrupted && !d.isVouched && !quorum.ToleratesSilentOwner(d.host.Layout) && d.host.Layout.Replicas > 2 && d.GetTrust() == quorum.Trusted
+	return d.state.WasPaused && !d.isVouched && !quorum.ToleratesSilentOwner(d.host.Layout) && d.host.Layout.Replicas > 2 && d.GetTrust() == quorum.Trusted
 }
 
 // HasAcceptedValue describes this node's Paxos register.
@@ -76,7 +76,7 @@ func (d *ownDisk) withdrawVouching() { d.state.NeedsStatement, d.isVouched = tru
 func (d *ownDisk) checkDisruption() (isDisrupted bool) {
 	marker := d.host.Machine.GetDisruptionMarker()
 	if isDisrupted = marker != d.disruptionMarker; isDisrupted {
-		d.disruptionMarker, d.wasDisrupted = marker, true
+		d.disruptionMarker, d.state.WasPaused = marker, true
 		d.isVouched = false
 	}
 	return isDisrupted

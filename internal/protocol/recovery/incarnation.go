@@ -81,6 +81,7 @@ func (i *incarnation) buildReport(boot wire.BootID, isEarly bool) *wire.Report {
 func (i *incarnation) buildOwnerState() wire.OwnerState {
 	owner := wire.OwnerState{Incarnation: i.number, Active: i.host.Active, Trust: i.disk.GetTrust(), DiskHistory: i.getHistory()}
 	owner.HasAcceptedValue, owner.FirstStartID = i.disk.HasAcceptedValue(), i.disk.state.FirstStartID
+	owner.MayBeSilent = i.disk.MayBeSilent()
 	if i.host.Active || i.hasBegunEarlyVotes() {
 		owner.ReportedEnd = i.reporter.GetReportedEnd()
 	}

@@ -11,8 +11,6 @@ import (
 // disk. It vouches for that disk as a declared journal does, because memory is not rolled back without a disruption.
 // The zero value vouches for nothing.
 type MemoryAnchor struct {
-	// wasDisrupted is that of a disk for which it does not vouch.
-	wasDisrupted     bool
 	disruptionMarker uint64
 	// durableEnd covers every write that the process has acknowledged.
 	durableEnd storage.Position
@@ -25,7 +23,7 @@ func (r *Recovery) GetMemoryAnchor() MemoryAnchor { return r.disk.getMemoryAncho
 
 func (d *ownDisk) getMemoryAnchor() MemoryAnchor {
 	if !d.isVouched || d.state.KnownStale || d.IsNew() {
-		return MemoryAnchor{wasDisrupted: d.wasDisrupted}
+		return MemoryAnchor{}
 	}
 	return MemoryAnchor{
 		disruptionMarker: d.disruptionMarker, durableEnd: d.host.GetDurableEnd(),

@@ -22,8 +22,6 @@ type ownDisk struct {
 	// isVouched means that the disk needs no declaration: since its last pause, this process has
 	// been active, has received a statement, or has found that its group starts for the first time. It outlasts a reopening of the store.
 	isVouched bool
-	// wasDisrupted means that this process has been paused. It also outlasts a reopening of the store.
-	wasDisrupted bool
 	// isAnchorReleased and isReleasingAnchor describe the call of Machine.ReleaseAnchor.
 	isAnchorReleased, isReleasingAnchor bool
 	// savedEnd is the end of the recovery's last write of its incarnation or of distrust. No request leaves before that is durable.

@@ -95,7 +95,7 @@ type Recovery struct {
 func New(h *host.Host, log *registrylog.Log, disk *Disk) *Recovery {
 	r := &Recovery{
 		host: h, log: log, witnessGroups: witness.NewGroups(h, log.Members), reports: witness.NewReports(h),
-		disk:         &ownDisk{host: h, log: log, state: disk.state, disruptionMarker: disk.disruptionMarker, isVouched: disk.isVouched, wasDisrupted: disk.wasDisrupted},
+		disk:         &ownDisk{host: h, log: log, state: disk.state, disruptionMarker: disk.disruptionMarker, isVouched: disk.isVouched},
 		addressCheck: addressCheck{host: h, members: log.Members}, proofPages: proofPages{host: h, proofs: log.Proofs},
 	}
 	r.reporter = witness.NewReporter(r.witnessGroups)

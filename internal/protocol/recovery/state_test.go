@@ -60,6 +60,7 @@ func TestStateFormatChangesOnlyWithItsVersion(t *testing.T) {
 		"01", "0600000000000000", // Started
 		"07",               // OrderID
 		"0800000000000000", // FirstStartID
+		"00",               // WasPaused
 	}, "")
 	encoded := codec.Append(nil, &sample)
 	if actual := hex.EncodeToString(encoded); actual != expected {
@@ -68,7 +69,7 @@ func TestStateFormatChangesOnlyWithItsVersion(t *testing.T) {
 
 	var decoded state
 	sample.FirstStartID, sample.lacksFirstStartID = registry.ReservedFirstStartID, true
-	if err := codec.Decode(slices.Concat([]byte{1}, encoded[1:len(encoded)-8]), &decoded); err != nil || !reflect.DeepEqual(decoded, sample) {
+	if err := codec.Decode(slices.Concat([]byte{1}, encoded[1:len(encoded)-9]), &decoded); err != nil || !reflect.DeepEqual(decoded, sample) {
 		t.Errorf("version 1 decodes to %+v with error %v, expected %+v", decoded, err, sample)
 	}
 }

@@ -101,6 +101,8 @@ type OwnerState struct {
 	ReportedEnd locator.Position
 	// HasAcceptedValue means that its Paxos register has a value which is not in its registry log.
 	HasAcceptedValue bool
+	// MayBeSilent means that a trusted owner was paused, and counts only for a peer whose own disk is trusted.
+	MayBeSilent bool
 	// FirstStartID has no meaning for a disk that was never active.
 	FirstStartID registry.FirstStartID
 }
@@ -114,6 +116,7 @@ func (s *OwnerState) Code(c *codec.Coder) {
 	s.EarlyEnd.Code(c)
 	codec.Uint(c, &s.ReportedEnd)
 	c.Bool(&s.HasAcceptedValue)
+	c.Bool(&s.MayBeSilent)
 	s.FirstStartID.Code(c)
 }
 

@@ -67,8 +67,8 @@ func (m *mesh) eraseFirstStartIDs() {
 	for _, p := range m.processes {
 		*p.verifier.FirstStartID = registry.ReservedFirstStartID
 		for _, state := range []*logRecord{p.disk.findRecord(stateKey), p.store.findRecord(stateKey)} {
-			const idSize = 8
-			state.value = slices.Concat(state.value[:len(state.value)-idSize], make([]byte, idSize))
+			const suffixSize = 9 // FirstStartID and WasPaused
+			state.value = slices.Concat(state.value[:len(state.value)-suffixSize], make([]byte, suffixSize))
 		}
 	}
 }

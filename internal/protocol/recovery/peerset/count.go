@@ -48,6 +48,15 @@ func (s *Set) hasAcceptedValue(slot int) bool {
 	return s.disk.HasAcceptedValue()
 }
 
+// needsStatementAfterPause reports whether this recovery depends on what a revert of the owner at slot would have lost.
+// A trusted disk has lost nothing itself, so it may count a paused peer.
+func (s *Set) needsStatementAfterPause(slot int) bool {
+	if slot == s.host.Slot {
+		return s.disk.MayBeSilent()
+	}
+	return s.replies[slot].MayBeSilent && s.disk.GetTrust() != quorum.Trusted
+}
+
 // getActivePeers returns the peers that are active and trusted.
 func (s *Set) getActivePeers() quorum.Slots {
 	return s.selectAnswered(func(slot int) bool {
@@ -88,7 +97,7 @@ func (s *Set) countOwners(owners quorum.Slots, unvouchedTrust quorum.Trust) (set
 		case trust == quorum.Unvouched && unvouchedTrust != quorum.Trusted && s.hasAcceptedValue(slot):
 			// The recovery omits that value, although it may be chosen, so the owner must not count.
 			set.Add(quorum.Replaced)
-		case trust == quorum.Unvouched, slot == s.host.Slot && s.disk.MayBeSilent():
+		case trust == quorum.Unvouched, trust == quorum.Trusted && s.needsStatementAfterPause(slot):
 			set.Add(unvouchedTrust)
 		default:
 			set.Add(trust)
