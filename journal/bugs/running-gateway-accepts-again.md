@@ -6,6 +6,7 @@
 
 **Fix, in part.** A gateway or Go client remembers the digests of at least its last 100,000 accepted keys, which are those that a rollback loses. It replaces the acceptance of another digest by a hold with `ROLLBACK_DETECTED`.
 That needs no message, and has no false alarm apart from a collision of 64-bit hashes. The checkers of `load`, `chaos` and `test/audit` count such a hold as a second acceptance, so it hides nothing from them.
+The first version did hide one from the tests that share a client, such as `TestConcurrentConflictsAreNeverBothAccepted`, as a model that tested it showed. Their clients and gateways now fail a test on that hold.
 
 **Cost.** Up to 200,000 map entries of 16 bytes. `BenchmarkAddAcceptance` took 590 ns on a saturated machine.
 

@@ -50,7 +50,11 @@ func dialGateway(t *testing.T, gateway *meshtest.Gateway) *grpc.ClientConn {
 
 func callVerify(t *testing.T, conn *grpc.ClientConn, signed *certificate.Certificate) (*qcmeshv1.VerifyResponse, error) {
 	response, request := new(qcmeshv1.VerifyResponse), &qcmeshv1.VerifyRequest{Certificate: apiconvert.CertificateToProto(signed)}
-	return response, conn.Invoke(meshtest.NewContext(t), qcmeshv1connect.VerifierServiceVerifyProcedure, request, response)
+	err := conn.Invoke(meshtest.NewContext(t), qcmeshv1connect.VerifierServiceVerifyProcedure, request, response)
+	if response.Reason == qcmeshv1.Reason_REASON_ROLLBACK_DETECTED {
+		t.Errorf("%s: both digests were accepted, and the gateway has withheld the second", signed.Key)
+	}
+	return response, err
 }
 
 func waitForHealth(t *testing.T, conn *grpc.ClientConn, expected grpc_health_v1.HealthCheckResponse_ServingStatus) {

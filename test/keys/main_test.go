@@ -42,7 +42,7 @@ func startLoad(t *testing.T, mesh *meshtest.Mesh) *load {
 		committee := mesh.RegisterCommittee(fmt.Sprint("load-", index))
 		config, err := client.LoadConfig(meshdirectory.GetClientDirectory(mesh.Directory))
 		meshtest.RequireNoError(t, err)
-		config.Coordinated = index == 1
+		config.Coordinated, config.ObserveCall = index == 1, meshtest.ForbidSecondAcceptances(t)
 		verifier, err := client.New(config)
 		meshtest.RequireNoError(t, err)
 		verify := verifier.VerifyWithReceipt

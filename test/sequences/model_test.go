@@ -45,7 +45,7 @@ func newModel(t *testing.T, meshDirectory string) *model {
 	for _, isCoordinated := range []bool{false, true} {
 		config, err := client.LoadConfig(meshdirectory.GetClientDirectory(meshDirectory))
 		meshtest.RequireNoError(t, err)
-		config.Coordinated = isCoordinated
+		config.Coordinated, config.ObserveCall = isCoordinated, meshtest.ForbidSecondAcceptances(t)
 		opened, err := client.New(config)
 		meshtest.RequireNoError(t, err)
 		t.Cleanup(func() { _ = opened.Close() })

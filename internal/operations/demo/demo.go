@@ -193,12 +193,12 @@ func (r *runner) repeatAtOwners(ctx context.Context, signed *certificate.Certifi
 	return nil
 }
 
-// isUnsettled reports whether result is a hold, or describes evidence that a slow machine has not stored yet.
+// isUnsettled reports whether result is a hold that may end, or describes evidence that a slow machine has not stored yet.
 func isUnsettled(result *certificate.Result) bool {
 	isPending := func(signer certificate.SignerResult) bool {
 		return signer.Status == certificate.SignerStatusEvidencePending
 	}
-	return result.Verdict == certificate.VerdictHold || slices.ContainsFunc(result.Signers, isPending)
+	return result.Verdict == certificate.VerdictHold && result.Reason != certificate.ReasonRollbackDetected || slices.ContainsFunc(result.Signers, isPending)
 }
 
 // fetchVerdict asks node until it decides, and all evidence in its answer is stored.

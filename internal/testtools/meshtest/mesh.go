@@ -135,10 +135,21 @@ func OpenClient(t testing.TB, clientDirectory string) (*client.Client, []string)
 	t.Helper()
 	config, err := client.LoadConfig(clientDirectory)
 	RequireNoError(t, err)
+	config.ObserveCall = ForbidSecondAcceptances(t)
 	opened, err := client.New(config)
 	RequireNoError(t, err)
 	t.Cleanup(func() { _ = opened.Close() })
 	return opened, config.Endpoints
+}
+
+// ForbidSecondAcceptances returns a client.Config.ObserveCall that fails t if the client withholds the acceptance
+// of a second digest. The test would otherwise see only a hold.
+func ForbidSecondAcceptances(t testing.TB) func(client.Outcome) {
+	return func(outcome client.Outcome) {
+		if outcome.Result != nil && outcome.Result.Reason == certificate.ReasonRollbackDetected {
+			t.Errorf("%s: both digests were accepted, and the client has withheld the second", outcome.Key)
+		}
+	}
 }
 
 // OpenAdmin returns a new administrator.

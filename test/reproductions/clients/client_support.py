@@ -12,7 +12,9 @@ def start_process(arguments, **options):
 
 
 class Gateway:
-    def __init__(self, client_directory, socket_path, prefix=()):
+    def __init__(self, client_directory, socket_path, prefix=(), expects_rollback=False):
+        """Without expects_rollback, a second acceptance that the gateway withholds raises an error, so that it does not pass for a hold."""
+        self.expects_rollback = expects_rollback
         self.socket_path, self.log_path = socket_path, socket_path + ".log"
         with open(self.log_path, "a") as log:
             self.process = start_process([*prefix, QCMESH, "gateway", "--client-directory", client_directory, "--listen", f"unix:{socket_path}"], stderr=log)
@@ -36,7 +38,10 @@ class Gateway:
         return self.call_method("Check", {}, "grpc.health.v1.Health").get("status")
 
     def verify_certificate(self, certificate, include_receipt=False):
-        return self.call_method("Verify", {"certificate": certificate, "includeReceipt": include_receipt})
+        response = self.call_method("Verify", {"certificate": certificate, "includeReceipt": include_receipt})
+        if response.get("reason") == "REASON_ROLLBACK_DETECTED" and not self.expects_rollback:
+            raise AssertionError(f"the owners accepted a second digest for round {certificate['round']}, which the gateway has withheld")
+        return response
 
 
 def replace_node(mesh, node, host):

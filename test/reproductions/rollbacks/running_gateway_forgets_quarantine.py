@@ -14,7 +14,7 @@ def run_test(work_directory):
     start_with_committee(mesh, nodes, signers)
     save_stopped_machines(mesh, nodes, "image")
     client_support.QCMESH = harness.QCMESH
-    gateways = [client_support.Gateway(f"{mesh.directory}/client", f"{work_directory}/gateway-{index}.sock") for index in range(2)]
+    gateways = [client_support.Gateway(f"{mesh.directory}/client", f"{work_directory}/gateway-{index}.sock", expects_rollback=True) for index in range(2)]
     for gateway, round_number in ((gateways[0], 1), (gateways[0], 2), (gateways[1], 3)):
         require_condition(lambda: gateway.verify_certificate(sign_certificate("eur", 1, round_number, "first", signers[:7])).get("verdict") == ACCEPT, "an acceptance")
     require_condition(lambda: describe_response(gateways[0].verify_certificate(sign_second_digest(signers))).count("'QUARANTINED': 3"), "the quarantine")
