@@ -19,3 +19,6 @@ Its marks then supersede nothing, and still count as its own use. An owner with 
 The bit is coarser than that limit. Once a majority has endorsed anything in an epoch, even in different requests, all of its held requests count again: for its first use, and for the epoch that was used last.
 
 **Tests.** `audit/retention_counts_held_request_as_acceptance.py`, `TestEpochThatNoMajorityHasEndorsedSupersedesNothing`, `TestOwnerTellsACopiedMarkFromItsOwnEndorsement`.
+
+**Found afterwards by a second tester, and open.** An owner that does not answer counts as an endorser, so the bug returns while one is down (`audit/held_request_supersedes_while_an_owner_is_down.py`).
+Counting only the owners that answer, in `fetchOwnerAges`, should fix it. That was not tried: it delays the prune of an epoch that a bare majority has endorsed, which the tests of retention beside stopped owners must first allow for.

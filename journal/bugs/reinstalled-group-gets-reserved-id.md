@@ -11,3 +11,6 @@ The wrong guess in both was that ID 0 needs no rule, because no first start of t
 
 **Tests.** `rollbacks/earlier_release_image_starts_as_new.py`. The tester's script for the second case must stop a command within a short window, so only the simulator guards that.
 There, `TestGroupThatAnEarlierReleaseHasStartedAgainHolds` and `TestImageWithARestoreOrderGivesAReinstalledGroupNoID` each detect a mutant that undoes its fix. `TestGroupAsksForARestoreThatHasReachedHalfOfIt` covers the status.
+
+**A cost that a second tester found.** If half of a group was stopped from before its first epoch until the upgrade, those intact disks equal a reinstalled group's, and the group needs a restore (`rollbacks/upgrade_loses_group_that_missed_first_epoch.py`).
+The fix stays, because the old bug gave a second digest. The upgrade's first step now avoids the case.

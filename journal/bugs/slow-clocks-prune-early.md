@@ -22,3 +22,5 @@ A committee that goes idle may keep one more epoch, because its last use moves w
 so the history is lost once all owners are replaced. The times in `acceptances` and in exports stay those of the wrong clocks.
 
 **Tests.** `storage/slow_clocks_prune_early.py`, `TestTimeThatAnOwnerHasNotSeenPassAddsToNoAge`, `TestMergedClockGapsKeepTheirSum`.
+
+**Found afterwards by a second tester, and open.** An idle committee keeps every epoch that it used within the sum of the gaps, not one (`storage/paused_owner_keeps_idle_epochs.py`). A mark from clocks that were ahead can still hide the epoch that was used last (`storage/clocks_ahead_hide_last_used_epoch.py`).
