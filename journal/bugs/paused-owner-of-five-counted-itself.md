@@ -11,8 +11,9 @@ Making the disk unvouched for everybody would be simpler, but any pause of three
 **Cost.** A pause while two owners of five are down holds the group until a third peer returns, or until `resume`. So does a machine that starves a node for 2 s then.
 
 **The first version** kept the mark in memory, and let every peer count the paused owner. A model that tested it got second digests by restarting the held node, and by adding a peer with an empty disk. The mark is now stored, and sent to the peers.
+That change first dropped the copy in memory, with its test, and the same tester got a second digest from a write error right after the revert. Both are back.
 
 **What remains.** Two machines of five that are reverted together count each other. Preventing that would hold a group whenever two owners pause beside one that is down.
 
-**Test.** `review/whole_machine_snapshot_second_digest.py`, `review/reverted_owner_of_five_regains_trust.py` and `TestPausedOwnerOfFiveDoesNotCountItself`. `documented/memory_snapshot_second_digest.py` again reverts a declared journal.
+**Test.** `review/whole_machine_snapshot_second_digest.py`, `review/reverted_owner_of_five_regains_trust.py`, `review/write_error_erases_pause_mark.py` and `TestPausedOwnerOfFiveDoesNotCountItself`. `documented/memory_snapshot_second_digest.py` again reverts a declared journal.
 For three running owners of five, `recovery/faults_beside_dead_site.py` and the simulator's outages now require a request for `resume` after a pause, and a decision within 5 s of it. `TestThreeOwnersDecideAndTwoHold` runs `resume` for its paused owner.

@@ -108,7 +108,7 @@ func JudgeDisk(h *host.Host, memory MemoryAnchor) *Disk {
 		s.NeedsStatement = true
 	}
 	disk.isVouched = anchor.State == host.AnchorMatched && disk.disruptionMarker == memory.disruptionMarker && memory.matchesDisk(s, getOpenedEnd(h))
-	s.WasPaused = s.WasPaused || memory.incarnations != nil && disk.disruptionMarker != memory.disruptionMarker
+	s.WasPaused = s.WasPaused || memory.wasPaused || memory.incarnations != nil && disk.disruptionMarker != memory.disruptionMarker
 	// Only a recovering disk gets this write, and its state already has the end of the last active incarnation.
 	h.Load(earlyProgressKey, &disk.earlyProgress)
 	disk.earlyProgress.recordStop(h, s.Progress.Incarnation, getOpenedEnd(h))

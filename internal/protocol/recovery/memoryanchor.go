@@ -11,6 +11,8 @@ import (
 // disk. It vouches for that disk as a declared journal does, because memory is not rolled back without a disruption.
 // The zero value vouches for nothing.
 type MemoryAnchor struct {
+	// wasPaused is that of the state of a disk for which it does not vouch. The store may have failed before that was durable.
+	wasPaused        bool
 	disruptionMarker uint64
 	// durableEnd covers every write that the process has acknowledged.
 	durableEnd storage.Position
@@ -23,7 +25,7 @@ func (r *Recovery) GetMemoryAnchor() MemoryAnchor { return r.disk.getMemoryAncho
 
 func (d *ownDisk) getMemoryAnchor() MemoryAnchor {
 	if !d.isVouched || d.state.KnownStale || d.IsNew() {
-		return MemoryAnchor{}
+		return MemoryAnchor{wasPaused: d.state.WasPaused}
 	}
 	return MemoryAnchor{
 		disruptionMarker: d.disruptionMarker, durableEnd: d.host.GetDurableEnd(),

@@ -10,7 +10,19 @@ import (
 func TestPausedOwnerOfFiveDoesNotCountItself(t *testing.T) {
 	for name, continueFaults := range map[string]func(s *scenario, partition *filter){
 		"no further fault": func(*scenario, *filter) {},
-		"its restart":      func(s *scenario, _ *filter) { s.nodes[2].restartProcess() },
+		// The store fails before its first write after the pause.
+		"reopened store": func(s *scenario, _ *filter) {
+			reverted := s.nodes[2]
+			p := reverted.getProcess()
+			reverted.crash()
+			p.verifier.Fail(errInjected)
+			reverted.disks[0].memoryAnchor = p.verifier.Recovery.GetMemoryAnchor()
+			reverted.start()
+		},
+		"its restart": func(s *scenario, _ *filter) {
+			s.runFor(shortWait)
+			s.nodes[2].restartProcess()
+		},
 		"an empty peer": func(s *scenario, partition *filter) {
 			s.isolateNodes(s.nodes[0])
 			s.nodes[1].restartFrom(emptyImage)
@@ -24,7 +36,6 @@ func TestPausedOwnerOfFiveDoesNotCountItself(t *testing.T) {
 				s.acceptAt(s.nodes[:3]...)
 				partition := s.isolateNodes(s.nodes[:2]...)
 				snapshot.resumeProcess(resumption{hasSignal: true})
-				s.runFor(shortWait)
 				continueFaults(s, partition)
 				s.requireNoSecondDigest(s.nodes[2:]...)
 				s.requireTrust(quorum.Unvouched, reverted)
