@@ -78,15 +78,17 @@ func newCluster(ctx context.Context, config *Config, directory string, basePort 
 		Directory: directory, NodeCount: config.NodeCount, Replicas: config.Replicas, BasePort: basePort,
 		Hosts: []meshdirectory.Host{{Name: meshHost}},
 	}
-	if !config.HasUndeclaredAnchors {
-		options.AnchorDirectory = filepath.Join(directory, "anchors") // RunNode moves it to each machine.
-	}
 	if err := meshdirectory.Init(options); err != nil {
 		return nil, err
 	}
 	mesh, err := meshdirectory.LoadMesh(directory)
 	if err != nil {
 		return nil, err
+	}
+	if !config.HasUndeclaredAnchors {
+		if err := declareAnchors(mesh); err != nil {
+			return nil, err
+		}
 	}
 	listenAddresses, err := meshdirectory.PlaceNodes(nil, []meshdirectory.Host{{Name: "127.0.0.1"}}, machinesPerNode*config.NodeCount, config.Replicas, basePort)
 	if err != nil {
@@ -109,6 +111,16 @@ func newCluster(ctx context.Context, config *Config, directory string, basePort 
 		c.nodes = append(c.nodes, n)
 	}
 	return c, nil
+}
+
+// declareAnchors names each node's own directory, where RunNode puts a declared anchor. A restore reads the directory that this setting names.
+func declareAnchors(mesh *meshdirectory.Mesh) error {
+	for _, id := range mesh.ListNodes() {
+		if err := meshdirectory.ChangeNodeSettings(mesh.Directory, id, func(settings *config.NodeSettings) { settings.AnchorDirectory = "." }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // openProxies lets source reach every node at its ports in the address book.
