@@ -721,6 +721,7 @@ Decisions:
 Bugs:
 
 - [The README's test command failed](bugs/test-command-fails-on-a-saturated-machine.md)
+- [A mutant of `restore --all` was detected only by chance](bugs/mutant-detected-by-chance.md)
 - [A test of early votes froze a needed peer](bugs/refill-test-freezes-a-needed-peer.md)
 - [The oldest allowed Go hung a verifier](bugs/oldest-go-has-tls-bugs.md)
 - [The chaos test was killed while it made progress](bugs/chaos-test-exceeds-command-timeout.md)

@@ -82,6 +82,27 @@ func TestSchedulesWithProductionCommands(t *testing.T) {
 	}
 }
 
+// After a silent rollback of all machines no group asks for a restore, so only --all selects group 1.
+func TestRestoreOfAllGroupsSealsAGroupThatLooksIntact(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+scenarioSeedCount; seed++ {
+		runCommandSchedule(t, seed, nil, func(*rand.Rand) meshConfig { return meshConfig{replicas: 6, groupCount: 2} }, func(h *commandHost) {
+			h.addServices()
+			h.waitUntilSettled()
+			h.applyWithCommand((&workload{mesh: h.mesh}).addCommittee().update)
+			erased := h.acceptInJournaledEpoch(1)
+			backup := h.backUpMesh()
+			backup.isSilent = true
+			erased = h.moveToUnusedRound(erased)
+			h.decideAll(erased)
+			h.rollBackMesh(backup, h.nodes...)
+			h.runFor(maxOutageDuration)
+			h.requireCommand("restore --all", buildRestoreCommand(restore.Options{AllGroups: true}))
+			h.requireSealed(erased)
+		})
+	}
+}
+
 func TestSeedDeterminesEveryEventOfACommand(t *testing.T) {
 	for _, s := range commandSchedules {
 		t.Run(s.name, func(t *testing.T) {
